@@ -3,9 +3,9 @@
 
 use fabric_model::Fabric;
 use fabric_model::ecmp::Tracer;
+use fabric_model::fault::{self, Ports};
 use fabric_model::ids::{NodeId, PortId};
 use fabric_model::units::Bytes;
-use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -70,8 +70,6 @@ pub(crate) fn time_to_converge(fabric: &Fabric) -> Picos {
     longest.midpoint(longest / 2)
 }
 
-type Ports = FxHashSet<(NodeId, PortId)>;
-
 /// The forwarding tables at one time.
 pub(crate) struct Routing<'a> {
     pub healthy: Tracer<'a>,
@@ -84,24 +82,12 @@ pub(crate) struct Routing<'a> {
 
 /// Returns the ports whose links faults have cut `at` that time.
 fn dead_ports(fabric: &Fabric, at: Picos) -> Ports {
-    let (topology, mut dead) = (&fabric.topology, Ports::default());
-    for fault in fabric.faults.iter().filter(|it| it.is_in_force(time(at))) {
-        let ports = topology.port_ids(fault.node).zip(topology.ports(fault.node));
-        for (port, link) in ports.filter(|&(port, _)| fault.cuts(fault.node, port, topology)) {
-            dead.extend([(fault.node, port), (link.peer, link.peer_port)]);
-        }
-    }
-    dead
+    fault::dead_ports(&fabric.faults, time(at), &fabric.topology)
 }
 
 /// Returns the tables that avoid the `dead` ports, if all the links between some two neighbours are down.
 fn tables_around<'a>(dead: &Ports, fabric: &'a Fabric) -> Option<Tracer<'a>> {
-    let topology = &fabric.topology;
-    let peer_at = |node, port: PortId| topology.ports(node)[port.index()].peer;
-    let mut lost = Vec::from_iter(dead.iter().map(|&(node, port)| (node, peer_at(node, port))));
-    lost.retain(|&(node, peer)| {
-        topology.port_ids(node).all(|it| peer_at(node, it) != peer || dead.contains(&(node, it)))
-    });
+    let lost = fault::lost_neighbours(dead, &fabric.topology);
     (!lost.is_empty()).then(|| Tracer::of_single_hops(fabric, lost.into_iter()))
 }
 
@@ -160,6 +146,7 @@ impl<'a> Routing<'a> {
     ///
     /// A switch that knows no way to the receiver uses its healthy table, which works again once a link has returned.
     /// A switch that is a dead end passes packets to its other neighbours, so those that switches spray find a way at once.
+    /// So do others, unless that neighbour sends them back.
     fn follow(
         &self,
         address: Address,
@@ -167,9 +154,38 @@ impl<'a> Routing<'a> {
         choose: Chooser<'_>,
     ) -> Option<(fabric_model::ecmp::Hops, PortId)> {
         let is_sprayed = self.healthy.fabric().settings.routing.balance.is_per_packet();
-        let detours = self.converged.as_ref().filter(|_| is_sprayed);
-        let mut tracers = self.installed.iter().chain([&self.healthy]).chain(detours);
-        tracers.find_map(|tracer| self.follow_tables(tracer, address, is_data, choose))
+        let mut tracers = self.installed.iter().chain([&self.healthy]);
+        tracers.find_map(|it| self.follow_tables(it, address, is_data, choose)).or_else(|| {
+            let converged = self.converged.as_ref()?;
+            (is_sprayed || !self.loops(address, is_data)).then_some(())?;
+            self.follow_tables(converged, address, is_data, choose)
+        })
+    }
+
+    /// Returns whether the stale tables and the detours of dead ends bring a packet to some switch twice.
+    fn loops(&self, Address { src, dst, port, entropy }: Address, is_data: bool) -> bool {
+        let tracer = self.installed.as_ref().unwrap_or(&self.healthy);
+        let topology = &tracer.fabric().topology;
+        let peer_at = |node, port: PortId| topology.ports(node)[port.index()].peer;
+        let (mut node, mut seen) = (peer_at(src, port), SmallVec::<[NodeId; 8]>::new());
+        while node != dst {
+            if seen.contains(&node) {
+                return true;
+            }
+            seen.push(node);
+            let (listed, hash) = tracer.next_hops(node, (src, dst), entropy, is_data);
+            let works = |&port: &PortId| self.works(node, port);
+            let mut ports = Vec::from_iter(listed.iter().copied().filter(works));
+            if ports.is_empty() {
+                let others = topology.port_ids(node).filter(works);
+                ports.extend(others.filter(|&it| !topology.is_host(peer_at(node, it))));
+            }
+            if ports.is_empty() {
+                return true;
+            }
+            node = peer_at(node, by_hash(node, &ports, hash));
+        }
+        false
     }
 
     fn follow_tables(

@@ -6,7 +6,7 @@ use std::sync::Mutex;
 
 use fabric_forkjoin::Pool;
 use fabric_model::hand_over::HandOver;
-use fabric_model::ids::{NodeId, QpId, TagId};
+use fabric_model::ids::{NodeId, PortId, QpId, TagId};
 use fabric_model::invalid::Invalid;
 use fabric_model::record::{Ending, Event, Posting, Record, Waiting};
 use fabric_model::units::{Bytes, Duration, Time};
@@ -267,6 +267,21 @@ impl<'a> Fluid<'a> {
     /// Returns the conditions that the run has met so far.
     pub fn observations(&self) -> Observations {
         Observations::of(&self.state.domains, &self.state.board, &self.net)
+    }
+
+    /// Returns the port and the entropy value of a `qp` of `host`, unless its place has gone to a later QP.
+    pub fn path_of(&self, host: NodeId, qp: QpId) -> Option<(PortId, u16)> {
+        let (topology, domains) = (&self.net.fabric.topology, &self.state.domains);
+        let domain = topology.domain_of(host).map_or_else(
+            || {
+                let first = topology.domains().len();
+                first + domains[first..].partition_point(|it| it.hosts[0].runner.host() < host)
+            },
+            |it| it.index(),
+        );
+        let nic = &domains.get(domain)?.hosts.iter().find(|it| it.runner.host() == host)?.nic;
+        let own = nic.qps.get(qp.0 as usize).filter(|it| it.id == qp.0)?;
+        Some((own.address.port, own.address.entropy))
     }
 
     /// Returns the state of all hosts, for the packet engine to take over.

@@ -1,6 +1,7 @@
 //! Fault injection. A [`Fault`] describes a failure for the whole fabric, and each node turns the
 //! list of faults into the [`FaultEvent`]s that affect it.
 
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{NodeId, PortId};
@@ -163,6 +164,31 @@ impl FaultKind {
             Self::Crash | Self::Isolate | Self::Freeze | Self::PauseStorm => None,
         }
     }
+}
+
+/// Both ends of each of some links.
+pub type Ports = FxHashSet<(NodeId, PortId)>;
+
+/// Returns the ports whose links the `faults` have cut `at` that time.
+pub fn dead_ports(faults: &[Fault], at: Time, topology: &Topology) -> Ports {
+    let mut dead = Ports::default();
+    for fault in faults.iter().filter(|it| it.is_in_force(at)) {
+        let ports = topology.port_ids(fault.node).zip(topology.ports(fault.node));
+        for (port, link) in ports.filter(|&(port, _)| fault.cuts(fault.node, port, topology)) {
+            dead.extend([(fault.node, port), (link.peer, link.peer_port)]);
+        }
+    }
+    dead
+}
+
+/// Returns the neighbours between which all links are `dead`. Routes change only for those.
+pub fn lost_neighbours(dead: &Ports, topology: &Topology) -> Vec<(NodeId, NodeId)> {
+    let peer_at = |node, port: PortId| topology.ports(node)[port.index()].peer;
+    let mut lost = Vec::from_iter(dead.iter().map(|&(node, port)| (node, peer_at(node, port))));
+    lost.retain(|&(node, peer)| {
+        topology.port_ids(node).all(|it| peer_at(node, it) != peer || dead.contains(&(node, it)))
+    });
+    lost
 }
 
 /// Returns the events that `faults` cause at `node`. Both ends of a link see it go down, and come

@@ -37,9 +37,9 @@ pub struct Gap {
     pub reason: String,
     /// What it can do to the figures.
     pub effects: Vec<Effect>,
-    /// The tag of the only load that it affects, besides the whole run.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub load: Option<String>,
+    /// The only tags whose figures it affects, besides those of the whole run. If there are none, it affects all.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tags: Vec<String>,
 }
 
 /// What a [`Gap`] can do to the figures.
@@ -55,6 +55,10 @@ pub enum Effect {
         /// How many separate stalls that time is the sum of, if that is known.
         #[serde(default)]
         count: Option<u64>,
+        /// For a load of reads or writes, what the stalls can do to its median, its 99th percentile and its
+        /// maximum. Each has the nanoseconds by which it can be shorter and longer.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        percentiles: Option<[[u64; 2]; 3]>,
     },
     /// A message can end earlier or later than in the fluid model, by a limited time.
     Luck {
@@ -80,19 +84,19 @@ pub enum Effect {
 }
 
 impl Estimation {
-    /// Returns by how much the [stalls](Effect::Stall) of the run can be longer than in the fluid model, together.
+    /// Returns by how much the [stalls](Effect::Stall) of any load can be longer than in the fluid model.
     pub fn longest_stall_ns(&self) -> u64 {
         let of_effect = |effect: &Effect| match *effect {
             Effect::Stall { longer_ns, .. } => longer_ns,
             _ => 0,
         };
-        self.gaps.iter().flat_map(|gap| &gap.effects).map(of_effect).fold(0, u64::saturating_add)
+        self.gaps.iter().flat_map(|gap| &gap.effects).map(of_effect).max().unwrap_or(0)
     }
 }
 
 impl Gap {
     /// Returns a gap that affects every load.
     pub fn new(reason: impl Into<String>, effects: &[Effect]) -> Self {
-        Self { reason: reason.into(), effects: effects.to_vec(), load: None }
+        Self { reason: reason.into(), effects: effects.to_vec(), tags: Vec::new() }
     }
 }

@@ -78,7 +78,7 @@ pub(crate) fn of(run: &FluidRun<'_>, keys: &[MetricKey]) -> Vec<Candidates> {
     // A few bytes can decide whether a queue overflows, and the timeouts that follow decide every time.
     let drops = worst_slots(run, |it| it.lost_packets - it.trimmed_packets);
     let mut lists = vec![
-        Candidates { is_of_worst: true, ..list(OF_A_FAULT, true, faults(run)) },
+        list(OF_A_FAULT, true, faults(run)),
         list("dropped packets", asks(&[Overflow, Drops], None), drops),
     ];
     for load in &run.summary.loads {

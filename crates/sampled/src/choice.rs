@@ -8,7 +8,7 @@ use fabric_model::random::Random;
 use fabric_model::units::{Duration, Time};
 use itertools::Itertools;
 
-use crate::candidates::{Candidates, OF_A_FAULT, Target};
+use crate::candidates::{Candidates, Target};
 use crate::sample::Window;
 use crate::span::Span;
 use crate::survey::Survey;
@@ -72,7 +72,7 @@ impl<'a> Chooser<'a> {
         Self { done: early.clone(), early, ..self }
     }
 
-    /// Returns new windows with about `budget` transmissions in all. A run has at least one, and so does its first fault.
+    /// Returns new windows with about `budget` transmissions in all. A run has at least one.
     pub fn choose(&mut self, mut lists: Vec<Candidates>, budget: f64) -> Vec<Window> {
         lists.sort_by_key(|list| !list.is_decisive);
         let turns = lists.iter().flat_map(|list| {
@@ -84,7 +84,7 @@ impl<'a> Chooser<'a> {
             let may_overlap =
                 list.is_decisive && list.is_of_worst && budget < self.survey.transmissions();
             let is_first = self.chosen.is_empty() && self.done.len() == self.early.len();
-            let is_owed = is_first && (self.early.is_empty() || list.purpose == OF_A_FAULT);
+            let is_owed = is_first && self.early.is_empty();
             let budget = if is_owed { f64::INFINITY } else { budget };
             self.add_if_affordable(span, &list.purpose, may_overlap, budget);
         }

@@ -4,16 +4,21 @@
 //! which begins at a random place in it. Most windows therefore fall on the heaviest traffic, where they take
 //! longest, and those that must wait for the end of the pass are mostly light.
 //!
-//! A run that cannot look back has no other windows, and adds those of its `triggers`.
+//! Each change of a link also gets a window, which lasts until the routes have converged and the QPs have had time to
+//! recover. A run that cannot look back has no other windows, and adds those of its `triggers`.
 
 use fabric_fluid::Fluid;
-use fabric_model::Experiment;
+use fabric_model::fault::FaultKind;
 use fabric_model::random::Random;
 use fabric_model::units::{Duration, Time};
 use fabric_model::workload::LoadKind;
+use fabric_model::{Experiment, Fabric};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::budget::Budget;
+use crate::candidates::OF_A_FAULT;
+use crate::gaps;
 use crate::sample::Window;
 use crate::span::Span;
 use crate::survey::Survey;
@@ -39,6 +44,12 @@ const MAX_SHRINKING: f64 = 4.0;
 const MIN_WARM_UPS: u64 = 6;
 const MAX_WARM_UPS: u64 = 50;
 
+/// A window goes on for so many warm-ups after the routes have converged. A QP that is silent by then waits for a timeout.
+const WARM_UPS_TO_RECOVER: u64 = 3;
+
+/// At most so many changes of links get windows. Those take at most as much as all the other windows together.
+const MAX_FAULT_WINDOWS: usize = 64;
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct EarlyWindows {
     /// The share of all traffic that they are to have.
@@ -56,6 +67,10 @@ pub(crate) struct EarlyWindows {
     /// The share of all traffic that triggered windows are to have, and the transmissions that they have had.
     triggered_share: f64,
     triggered: f64,
+    /// The times that the faults which are still to come need packets for, the last first.
+    at_faults: Vec<Span>,
+    /// The transmissions that those may still take.
+    left_for_faults: f64,
     /// The windows so far, in order of time.
     pub windows: Vec<Window>,
 }
@@ -68,11 +83,13 @@ struct Open {
     at_least_from: Time,
     /// The purpose that a trigger gave it.
     trigger: Option<String>,
+    /// If it has a fault, until when that needs packets.
+    fault_until: Option<Time>,
 }
 
 impl Open {
     fn new(from: Time, trigger: Option<String>) -> Self {
-        Self { from, at_least_from: from, trigger }
+        Self { from, at_least_from: from, trigger, fault_until: None }
     }
 }
 
@@ -101,16 +118,24 @@ impl EarlyWindows {
             triggers: has_triggers.then(|| Triggers::new(experiment, tags, budget)),
             triggered_share: asked * (1.0 - share),
             triggered: 0.0,
+            at_faults: times_of_faults(fabric),
+            left_for_faults: asked * transmissions,
             windows: Vec::new(),
         }
     }
 
     /// Adds the windows that have ended by `now`, up to which the `survey` goes.
     pub fn close(&mut self, survey: &Survey, now: Time) {
-        while let Some(open) = self.open.clone().or_else(|| self.next_of_all(survey)) {
-            let Some(until) = self.end_of(&open, survey, now) else { return };
+        while let Some(mut open) = self.open.take().or_else(|| self.next_of_all(survey)) {
+            let mut until = self.end_of(&open, survey);
+            while self.hold_fault(&mut open, until.min(now)) {
+                until = self.end_of(&open, survey);
+            }
+            if until >= now {
+                self.open = Some(open);
+                return;
+            }
             let span = Span { from: open.from, until };
-            self.open = None;
             // If the traffic ended within the warm-up, the stratum gets another try.
             let measured = Span { from: span.from + self.warm_up, until };
             if self.share < 1.0 && survey.transmissions_in(measured) == 0.0 {
@@ -118,8 +143,12 @@ impl EarlyWindows {
             }
             // Thinning may save less than is asked of it.
             let cost = survey.transmissions_in(span) * self.share_to_keep(span, survey).sqrt();
+            let fault = open.fault_until.filter(|_| self.share < 1.0);
+            if fault.is_some() {
+                self.left_for_faults -= cost;
+            }
             if open.trigger.is_some() {
-                self.triggered += cost;
+                self.triggered += if fault.is_some() { cost.min(self.size) } else { cost };
             } else {
                 self.covered += cost.max(self.size) / self.share;
                 self.place = self.random.unit();
@@ -153,10 +182,17 @@ impl EarlyWindows {
             }
         }
         let lead = self.warm_up + survey.step;
+        let start_for = |at: Time| ((at - lead).next_multiple(survey.step) - survey.step).max(now);
+        let fault = self.at_faults.last().filter(|it| it.from < until + lead);
+        if let Some(fault) = fault.filter(|_| self.share < 1.0 && self.left_for_faults > 0.0) {
+            let from = start_for(fault.from);
+            let open = self.open.get_or_insert(Open::new(from, Some(OF_A_FAULT.to_owned())));
+            open.fault_until = open.fault_until.max(self.at_faults.pop().map(|it| it.until));
+        }
         while let Some((at, purpose)) =
             self.triggers.as_mut().and_then(|it| it.take_scheduled(until + lead))
         {
-            let from = ((at - lead).next_multiple(survey.step) - survey.step).max(now);
+            let from = start_for(at);
             self.open.get_or_insert(Open::new(from, Some(purpose))).at_least_from = from;
         }
         !was_open && self.open.is_some()
@@ -195,13 +231,36 @@ impl EarlyWindows {
             .then(|| Open::new(from().max(self.last_end()), None))
     }
 
-    /// Returns the end of an `open` window, unless that is not before `now`.
-    fn end_of(&self, open: &Open, survey: &Survey, now: Time) -> Option<Time> {
-        let full = survey.transmissions_before(open.from) + self.size;
-        let full_at =
-            if full < survey.transmissions() { survey.time_of(full) } else { Time::NEVER };
+    /// Makes an `open` window hold the next fault too, if that comes too soon after `until` for another to warm up.
+    fn hold_fault(&mut self, open: &mut Open, until: Time) -> bool {
+        let fault = self.at_faults.pop_if(|it| it.from < until + self.warm_up);
+        let held = fault.filter(|it| it.from >= open.from);
+        open.fault_until = open.fault_until.max(held.map(|it| it.until));
+        fault.is_some()
+    }
+
+    /// Returns the end of an `open` window, as far as the `survey` shows it.
+    fn end_of(&self, open: &Open, survey: &Survey) -> Time {
+        let time_with = |transmissions: f64| {
+            let full = survey.transmissions_before(open.from) + transmissions;
+            if full < survey.transmissions() { survey.time_of(full) } else { Time::NEVER }
+        };
         let [earliest, latest] =
             [MIN_WARM_UPS, MAX_WARM_UPS].map(|it| open.at_least_from + self.warm_up * it);
-        Some(full_at.clamp(earliest, latest).next_multiple(survey.step)).filter(|&end| end < now)
+        let is_only_for_fault =
+            open.trigger.as_deref() == Some(OF_A_FAULT) && open.at_least_from == open.from;
+        let usual =
+            if is_only_for_fault { earliest } else { time_with(self.size).clamp(earliest, latest) };
+        let for_fault = open.fault_until.map(|it| it.min(time_with(self.left_for_faults.max(0.0))));
+        usual.max(for_fault.unwrap_or(usual)).next_multiple(survey.step)
     }
+}
+
+/// Returns the times that the first faults need packets for, the last first.
+fn times_of_faults(fabric: &Fabric) -> Vec<Span> {
+    let slow = fabric.faults.iter().filter(|it| matches!(it.kind, FaultKind::SlowLink { .. }));
+    let all = gaps::stale_spans(fabric).into_iter().chain(slow.map(|it| Span::at(it.from)));
+    let recovery = warm_up(fabric) * WARM_UPS_TO_RECOVER;
+    let first = all.k_smallest(MAX_FAULT_WINDOWS);
+    first.rev().map(|it| Span { until: it.until + recovery, ..it }).collect()
 }

@@ -7,7 +7,7 @@ use std::time::Instant;
 use fabric_engine::NetworkModel;
 use fabric_fluid::{Fluid, State};
 use fabric_measure::{Loads, Metric, Requirement};
-use fabric_model::record::Record;
+use fabric_model::record::{Event, Record};
 use fabric_model::units::{Duration, Time};
 use fabric_model::{Experiment, ProgressCounters};
 use fabric_records::{LoadKind, Summary};
@@ -15,7 +15,7 @@ use fabric_records::{LoadKind, Summary};
 use crate::Error;
 use crate::budget::Budget;
 use crate::early::EarlyWindows;
-use crate::gaps::Usage;
+use crate::gaps::{Exposure, ExposureMeter, Usage};
 use crate::restart_points::RestartPoints;
 use crate::sample::{Sample, Window};
 use crate::sampler::Sampler;
@@ -112,6 +112,7 @@ pub(crate) struct FluidPass<'scope, 'a> {
     pub usage: Option<Usage>,
     pub notes: Option<Notes>,
     pub waits: Option<Waits>,
+    pub exposure: Option<ExposureMeter<'a>>,
     /// The share of the network's traffic that is behind it, which only a sampled run knows.
     pub traffic_done: Rc<Cell<Option<f64>>>,
     /// It has the run's cores, and leaves some to the pass.
@@ -119,8 +120,13 @@ pub(crate) struct FluidPass<'scope, 'a> {
 }
 
 /// A checkpoint. The restart points come first, so that their blobs are those of the checkpoint before.
-type Saved<'a> =
-    (Option<(RestartPoints, Survey, EarlyWindows)>, Vec<Sample>, Option<Waits>, &'a [u8]);
+type Saved<'a> = (
+    Option<(RestartPoints, Survey, EarlyWindows)>,
+    Vec<Sample>,
+    Option<Waits>,
+    Option<Exposure>,
+    &'a [u8],
+);
 
 impl<'scope, 'a> FluidPass<'scope, 'a> {
     pub fn new(
@@ -138,6 +144,7 @@ impl<'scope, 'a> FluidPass<'scope, 'a> {
             experiment,
             loads,
             waits: Waits::of(experiment),
+            exposure: ExposureMeter::of(experiment),
             max_threads,
             fluid: Some(fluid),
             usage: None,
@@ -153,6 +160,9 @@ impl<'scope, 'a> FluidPass<'scope, 'a> {
         }
         if let Some(waits) = &mut self.waits {
             waits.add_records(records, self.loads, self.experiment);
+        }
+        if let Some((meter, fluid)) = self.exposure.as_mut().zip(self.fluid.as_ref()) {
+            meter.add(records, Some(fluid), self.loads);
         }
     }
 
@@ -214,6 +224,7 @@ impl NetworkModel for FluidPass<'_, '_> {
             noted,
             &self.sampler.samples,
             &self.waits,
+            self.exposure.as_ref().map(|it| &it.exposure),
             serde_bytes::Bytes::new(&state),
         ))
         .expect("a state is plain data")
@@ -227,12 +238,16 @@ impl NetworkModel for FluidPass<'_, '_> {
     }
 
     fn restore(&mut self, saved: &[u8]) -> bool {
-        let Ok((noted, samples, waits, state)) = postcard::from_bytes::<Saved<'_>>(saved) else {
+        let Ok((noted, samples, waits, exposure, state)) = postcard::from_bytes::<Saved<'_>>(saved)
+        else {
             return false;
         };
         let Some(state) = State::unpack(state, self.sampler.cores.all) else { return false };
         let Ok(fluid) = Fluid::from_state(self.experiment, state) else { return false };
         (self.fluid, self.waits) = (Some(fluid), waits);
+        if let Some((meter, exposure)) = self.exposure.as_mut().zip(exposure) {
+            meter.exposure = exposure;
+        }
         self.sampler.restore(samples);
         if let Some((notes, (restart_points, survey, early))) = self.notes.as_mut().zip(noted) {
             notes.restart_points = restart_points;
@@ -250,7 +265,15 @@ impl NetworkModel for FluidPass<'_, '_> {
         }
         let (fluid, first_total) = (self.fluid.take().expect(NOT_FINISHED), records.len());
         let (observed, end) = (fluid.observations(), fluid.now());
+        if let Some(meter) = &mut self.exposure {
+            meter.add(&fluid.pending_records(), Some(&fluid), self.loads);
+        }
         fluid.finish(records);
+        if let Some(meter) = &mut self.exposure {
+            let unfinished =
+                records[first_total..].iter().filter(|it| matches!(it.event, Event::Ended { .. }));
+            meter.add(unfinished, None, self.loads);
+        }
         self.usage =
             Some(Usage::of(observed, &records[first_total..], end, &self.experiment.fabric));
         // The totals of each QP's last slices come only now.

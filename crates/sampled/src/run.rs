@@ -10,14 +10,14 @@ use fabric_measure::{Loads, Metric, MetricKey, Metrics, Provenances, Requirement
 use fabric_model::Experiment;
 use fabric_model::settings::Engine;
 use fabric_model::units::{Duration, Time};
-use fabric_records::{Effect, Records, Run, Sampling, Summary};
+use fabric_records::{Effect, Estimation, Records, Run, Sampling, Summary};
 
 use crate::budget::Budget;
 use crate::choice::Chooser;
 use crate::combine::{Combined, FluidRun, combine};
 use crate::cores::Cores;
 use crate::fluid_pass::{FluidPass, Notes};
-use crate::gaps::{self, Usage};
+use crate::gaps::{self, Evidence};
 use crate::sample::{Sample, Window};
 use crate::sampler::{Means, Sampler};
 use crate::span::Span;
@@ -154,20 +154,22 @@ impl Simulation<'_> {
         };
         let initial = output.summary.clone();
         let summary = recording.record(&mut pass, &mut output)?;
-        let FluidPass { notes, sampler, usage, waits, .. } = &mut pass;
+        let FluidPass { notes, sampler, usage, waits, exposure, .. } = &mut pass;
         sampler.end_pass();
         output.writer.finish_with(summary, |run| {
             let mut summary = run.summary.clone();
             if let Some(usage) = usage.as_mut().filter(|_| summary.digest.is_some()) {
                 usage.longest_pause = Duration::from_nanos(summary.pause.longest_ns);
-                summary.estimation = Some(Box::new(gaps::of_pass(experiment, usage)));
+                let meter = exposure.as_ref();
+                let evidence = Evidence { experiment, usage, meter, survey: None, samples: &[] };
+                summary.estimation = Some(Box::new(gaps::find(&evidence)));
                 if let Some(notes) = notes {
                     let mut run = run;
                     run.summary = summary.clone();
                     summary = with_windows(
                         summary,
                         initial,
-                        self.sample(run, (notes, usage), &solos, sampler),
+                        self.sample(run, (notes, evidence), &solos, sampler),
                     )?;
                 }
                 // Windows do not narrow these, so they are added once all have been chosen.
@@ -186,16 +188,15 @@ impl Simulation<'_> {
     fn sample(
         &self,
         mut run: Run,
-        (notes, usage): (&Notes, &Usage),
+        (notes, evidence): (&Notes, Evidence<'_>),
         solos: &[(Window, f64)],
         sampler: &mut Sampler<'_, '_>,
-    ) -> Result<Combined, Error> {
+    ) -> Result<(Combined, Estimation), Error> {
         let Self { experiment, requirements, control, .. } = *self;
         let Notes { budget, survey, early, .. } = notes;
         run.summary.engine = Some(fabric_records::Engine::Fluid);
         // More windows close no gap, so the intervals by which they are chosen leave the gaps out.
         let found = std::mem::take(&mut run.summary.estimation.get_or_insert_default().gaps);
-        let stalls = &gaps::stalls(&experiment.fabric, usage);
         let (summary, records) = (&run.summary, &Records::read(&run)?);
         let setup = setup_of(experiment, requirements.to_vec());
         let (metrics, sources) = &Metrics::of(summary, records, Some(&setup))?;
@@ -207,13 +208,13 @@ impl Simulation<'_> {
             records,
             metrics,
             sources,
-            stalls,
             may_pause: found.iter().any(|gap| gap.effects.contains(&Effect::Pauses)),
             can_look_back,
         };
         let usual_budget = budget.asked.min(budget.default) * survey.transmissions();
         let mut windows = early.windows.clone();
-        let spent: f64 = windows.iter().map(|it| survey.transmissions_in(it.span)).sum();
+        let charged = windows.iter().filter(|it| it.purpose != candidates::OF_A_FAULT);
+        let spent: f64 = charged.map(|it| survey.transmissions_in(it.span)).sum();
         let mut chooser = Chooser::new(survey, &experiment.fabric, usual_budget).after(&windows);
         let [pass, first] = stages(*budget);
         let mut choose = |lists, transmissions: f64| {
@@ -233,7 +234,11 @@ impl Simulation<'_> {
             let samples = Vec::from_iter(kept.map(|&it| it.clone()));
             let solos = solos.iter().filter_map(|(window, _)| sampler.sample_of(window));
             let recheck = recheck_of_drops(&samples, survey, *budget);
-            Ok::<_, Error>((combine(&fluid, &samples, &Vec::from_iter(solos))?, recheck))
+            let solos = Vec::from_iter(solos);
+            let all = &Vec::from_iter(samples.iter().chain(solos.iter().copied()));
+            let left_open =
+                gaps::find(&Evidence { survey: Some(survey), samples: all, ..evidence });
+            Ok::<_, Error>(((combine(&fluid, &samples, &solos)?, left_open), recheck))
         };
         let (keys, all) = (
             Vec::from_iter(requirements.iter().map(Requirement::key)),
@@ -242,7 +247,7 @@ impl Simulation<'_> {
         // If all the traffic is to have packets, no rounding may leave any out.
         let left = if budget.asked < 1.0 { (all - spent).max(all * MIN_LATE_SHARE) } else { all };
         let mut outcome = round(choose(candidates::of(&fluid, &keys), left), [pass, first])?;
-        let unsure = unsure_keys(requirements, &outcome.0.sampling, sources);
+        let unsure = unsure_keys(requirements, &outcome.0.0.sampling, sources);
         if !unsure.is_empty() {
             let mut lists = candidates::of(&fluid, &unsure);
             lists.retain(|list| list.is_decisive);
@@ -306,12 +311,12 @@ fn unsure_keys(
 fn with_windows(
     mut summary: Summary,
     initial: Summary,
-    windows: Result<Combined, Error>,
+    windows: Result<(Combined, Estimation), Error>,
 ) -> Result<Summary, Error> {
     use fabric_engine::Error::{InvariantViolated, StoppedInWindow, StoppedWhileTestingCycles};
     let (reason, problem) = match windows {
-        Ok(Combined { sampling, gaps, watchdog: [releases, escapes] }) => {
-            summary.estimation.get_or_insert_default().gaps.extend(gaps);
+        Ok((Combined { sampling, watchdog: [releases, escapes] }, left_open)) => {
+            summary.estimation = Some(Box::new(left_open));
             summary.watchdog.releases = summary.watchdog.releases.max(releases);
             summary.watchdog.escapes = escapes;
             let hashed =

@@ -1,6 +1,6 @@
 //! The reasons to begin a window during the pass, in a run that cannot [look back](Budget::can_look_back).
 //!
-//! They stand in for the `candidates`, which need the end of the pass. Faults and reads are known in advance. Each
+//! They stand in for the `candidates`, which need the end of the pass. Reads are known in advance. Each
 //! tag's traffic and the worst congestion are met as they come.
 
 use std::cmp::Reverse;
@@ -14,10 +14,8 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::budget::Budget;
-use crate::candidates::OF_A_FAULT;
 
-/// The default budget has windows for so many faults, and for so many reads of each load.
-const FAULTS: f64 = 3.0;
+/// The default budget has windows for so many reads of each load.
 const READS: f64 = 2.0;
 
 /// At most so many loads of reads get windows of their own, and at most so many tags get one whatever it costs.
@@ -74,11 +72,7 @@ impl Triggers {
     pub fn new(experiment: &Experiment, tags: &[u32], budget: Budget) -> Self {
         let fabric = &experiment.fabric;
         let scaled = |count: f64| (count * budget.asked / budget.default).ceil() as usize;
-        let faults = || fabric.faults.iter();
-        let changes =
-            faults().map(|it| it.from).sorted().chain(faults().map(|it| it.until).sorted());
-        let changes = changes.filter(|&time| time != Time::NEVER).dedup().take(scaled(FAULTS));
-        let mut scheduled = Vec::from_iter(changes.map(|time| (time, OF_A_FAULT.to_owned())));
+        let mut scheduled = Vec::new();
         let reads = fabric.loads.iter().filter_map(|load| match &load.kind {
             LoadKind::Reads(reads) if tags.contains(&load.tag.0) => Some((load.tag.0, reads)),
             _ => None,

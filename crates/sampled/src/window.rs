@@ -10,6 +10,7 @@ use fabric_engine::{
 use fabric_measure::metrics::Measures;
 use fabric_measure::{Loads, Metric, Metrics, Requirement, Setup};
 use fabric_model::hand_over::HandOver;
+use fabric_model::ids::NodeId;
 use fabric_model::record::{Event, Record};
 use fabric_model::units::{Duration, Time};
 use fabric_model::{Experiment, Fabric};
@@ -49,6 +50,8 @@ pub(crate) struct WindowResult {
     pub(crate) parts_paused: BTreeMap<String, u64>,
     /// See [`PausedTimes`].
     pub(crate) paused: Duration,
+    /// The switches that paused another switch, or were paused by one.
+    pub(crate) paused_switches: BTreeSet<NodeId>,
     pub(crate) lossless_queues_at_limit: u64,
     /// As [`Summary::losses_at_full_queues`] has them.
     pub(crate) losses: [u64; 3],
@@ -162,14 +165,23 @@ impl PacketWindow<'_> {
         let broken = about_packets.flat_map(|finding| {
             finding.violations.keys().map(|&way| (finding.promise as u8, way.to_owned()))
         });
-        let mut paused = PausedTimes::default();
-        records.pauses.for_each(|pause| paused.add(pause, span))?;
+        let (mut paused, mut paused_switches) = (PausedTimes::default(), BTreeSet::new());
+        let topology = &experiment.fabric.topology;
+        records.pauses.for_each(|pause| {
+            paused.add(pause, span);
+            let node = NodeId(pause.node);
+            let ends = [node, topology.ports(node)[usize::from(pause.port) - 1].peer];
+            if !ends.iter().any(|&it| topology.is_host(it)) {
+                paused_switches.extend(ends);
+            }
+        })?;
         Ok(WindowResult {
             progress: ProgressByPart::new(),
             timeouts: BTreeMap::new(),
             figures: of_finished(&measures),
             parts_paused: parts_paused(&measures),
             paused: paused.of_worst_queues(),
+            paused_switches,
             lossless_queues_at_limit: measures.congestion.lossless_queues_at_limit,
             losses: run.summary.losses_at_full_queues(),
             failed_messages: run.summary.messages.failed,

@@ -1,6 +1,6 @@
 //! What the [gaps](fabric_records::Gap) of a run do to the intervals of its figures.
 
-use fabric_records::{Effect, Engine, Gap, Load, LoadKind, Summary};
+use fabric_records::{Effect, Gap, Load, LoadKind, Summary};
 use itertools::Itertools;
 
 use super::Interval;
@@ -8,6 +8,13 @@ use crate::{Better, Metric, MetricKey, Metrics, Provenance};
 
 /// The ranks that a stall spares begin the next collective early and wait in it, so up to two are slow.
 const MAX_SLOWED_COLLECTIVES: f64 = 2.0;
+
+/// A job with so many collectives has shown its own luck in the fluid model, and so has a load with so many reads or writes.
+const MANY_COLLECTIVES: u64 = 8;
+const MANY_OPERATIONS: u64 = 400;
+
+/// With packets, the unluckiest of those collectives can be so many times as far from their mean.
+const WORST_LUCK: f64 = 2.0;
 
 const OF_EARLIER_VERSION: &str =
     "an earlier version made the estimate, and did not record what it left out";
@@ -26,19 +33,18 @@ pub(super) fn widen<'a>(
         return Interval { ends: [0.0, f64::INFINITY], reason: Some(OF_EARLIER_VERSION) };
     };
     let mut reason = None;
-    let applies = |gap: &&Gap| {
-        gap.load
-            .as_ref()
-            .zip(key.load.as_ref())
-            .is_none_or(|(a, b)| a == b || are_of_one_job([a, b], run))
-    };
-    for gap in estimation.gaps.iter().filter(applies) {
+    // The stalls of different loads do not add up.
+    let unstalled = ends;
+    for gap in estimation.gaps.iter().filter(|gap| affects(gap, key, run)) {
         let before = ends;
         for &effect in &gap.effects {
             let [low, high] = match (effect, unlucky) {
                 (Effect::Luck { ns }, Some(figure)) => {
                     let of = (source.load.as_deref(), key.metric);
                     with_luck(figure, ns as f64, of, figures, run).unwrap_or(ends)
+                }
+                (Effect::Stall { .. }, _) => {
+                    reach(effect, unstalled, key.metric, source, figures, run)
                 }
                 _ => reach(effect, ends, key.metric, source, figures, run),
             };
@@ -55,14 +61,17 @@ pub(super) fn widen<'a>(
     Interval { ends, reason: reason.filter(|_| !(has_failed && source.queues_at_limit.is_some())) }
 }
 
-/// Returns whether both `tags` are of one job or its traffic, all kinds of which wait for each other.
-fn are_of_one_job(tags: [&String; 2], run: &Summary) -> bool {
-    run.loads.iter().any(|load| match &load.kind {
-        LoadKind::Job { tags: own, .. } => {
-            tags.iter().all(|&it| *it == load.tag || own.contains(it))
+/// Returns whether a `gap` is of a load that counts for the figure with this `key`.
+fn affects(gap: &Gap, key: &MetricKey, run: &Summary) -> bool {
+    let has_reads = |load: &Load| load.kind == LoadKind::Reads && gap.tags.contains(&load.tag);
+    match (&key.load, key.metric) {
+        _ if gap.tags.is_empty() => true,
+        (Some(tag), _) => gap.tags.contains(tag),
+        (None, Metric::ReadP50 | Metric::ReadP99 | Metric::ReadMax) => {
+            run.loads.iter().any(has_reads)
         }
-        _ => false,
-    })
+        (None, _) => true,
+    }
 }
 
 /// Returns whether a `metric` counts the events that an `effect` allows.
@@ -102,13 +111,18 @@ fn reach(
         (Effect::Better, _) => better,
         // A port stays paused until its own bytes leave, and those can be anywhere in a queue.
         (Effect::Pauses, LongestPause) => up,
-        // The sampled engine has delayed only the reads and writes that meet the stall.
-        (Effect::Stall { .. }, ReadP50 | ReadP99 | ReadMax | WriteP50 | WriteP99 | WriteMax)
-            if source.basis == Engine::Sampled =>
-        {
-            ends
+        (
+            Effect::Stall { percentiles: Some([median, p99, max]), .. },
+            ReadP50 | ReadP99 | ReadMax | WriteP50 | WriteP99 | WriteMax,
+        ) => {
+            let [shorter_ns, longer_ns] = match metric {
+                ReadP50 | WriteP50 => median,
+                ReadP99 | WriteP99 => p99,
+                _ => max,
+            };
+            [(low - shorter_ns as f64).max(0.0), high + longer_ns as f64]
         }
-        (Effect::Stall { longer_ns, shorter_ns, count }, _) => {
+        (Effect::Stall { longer_ns, shorter_ns, count, .. }, _) => {
             let slowed_collectives = MAX_SLOWED_COLLECTIVES * count.unwrap_or(u64::MAX) as f64;
             let [best, worst] = if metric.better() == Better::Lower { ends } else { [high, low] };
             let after = |figure, ns| {
@@ -133,6 +147,7 @@ fn with_luck(
     run: &Summary,
 ) -> Option<[f64; 2]> {
     use Metric::*;
+    let ns = ns.min(own_luck(ns, of, figures, run).unwrap_or(ns));
     let after = |ns: f64| match metric {
         SlowdownP99 => Some(ns * f64::INFINITY),
         Throughput | VictimShare | SlowdownP50 => {
@@ -153,6 +168,34 @@ fn with_luck(
     let slowdown =
         slowdown.and_then(|metric| figures.get(MetricKey { load: tag.map(str::to_owned), metric }));
     Some([a.min(b).max(slowdown.map_or(0.0, |it| figure / it)), a.max(b)])
+}
+
+/// Returns the most that luck can change a message's time as far as the `metric` goes, if the load has had enough operations
+/// to show that. They must be further apart than the `ns` for which one stroke of luck lasts, or else they share it.
+fn own_luck(
+    ns: f64,
+    (tag, metric): (Option<&str>, Metric),
+    figures: &Metrics,
+    run: &Summary,
+) -> Option<f64> {
+    use Metric::*;
+    let tag = tag?;
+    let of_load = |metric| figures.get(MetricKey::of_load(tag, metric)).or(figures.get(metric));
+    let own = run.loads.iter().filter(|it| it.tag == tag);
+    let operations = own.clone().map(|it| it.operations);
+    match metric {
+        // It touches too few of them to move a percentile.
+        ReadP50 | ReadP99 | WriteP50 | WriteP99 => {
+            (operations.min()? >= MANY_OPERATIONS && ns < 0.01 * of_load(LastDelivery)?).then_some(0.0)
+        }
+        BusBandwidth | CollectiveTime | IterationTime => {
+            let are_collectives = own.clone().all(|it| matches!(it.kind, LoadKind::Collective { .. }));
+            let spread = of_load(CollectiveTime)? * (of_load(BusBandwidth)? / of_load(BusBandwidthMin)? - 1.0);
+            (are_collectives && operations.min()? >= MANY_COLLECTIVES && ns < of_load(IterationTime)?)
+                .then_some(WORST_LUCK * spread.max(0.0))
+        }
+        _ => None,
+    }
 }
 
 /// A time for which the traffic of a load stands still once.

@@ -72,6 +72,30 @@ impl Topology {
             found
         })
     }
+
+    /// Returns whether a shortest path between two leaves has a [valley](Self::has_valley), once switches
+    /// know that no link is left between each of the `lost` pairs of neighbours.
+    pub fn has_valley_around(&self, lost: impl Iterator<Item = (NodeId, NodeId)>) -> bool {
+        let outages = Outages::between(lost, self);
+        let height = |routing_node: u32| {
+            let node = self.routing_nodes[routing_node as usize].node;
+            (self.tier(node), node)
+        };
+        let leaves = self.nodes().filter(|&node| self.tier(node) == Tier::Leaf);
+        let leaves = Vec::from_iter(leaves.map(|leaf| self.route_target(leaf).routing_node));
+        leaves.iter().any(|&leaf| {
+            let mut has_descended = vec![false; self.routing_nodes.len()];
+            let mut has_valley = has_descended.clone();
+            let visit = |near: u32, far: u32, _| {
+                let (descends, near, far) =
+                    (height(far) < height(near), near as usize, far as usize);
+                has_valley[far] |= has_valley[near] || (has_descended[near] && !descends);
+                has_descended[far] |= descends;
+            };
+            self.walk_allowed_paths(leaf, |near, far| outages.is_up(near, far), visit);
+            leaves.iter().any(|&it| has_valley[it as usize])
+        })
+    }
 }
 
 impl Routes {

@@ -7,7 +7,6 @@ use fabric_records::{LoadKind, Records, Summary};
 use itertools::Itertools;
 
 use super::range::Range;
-use crate::gaps::Stall;
 use crate::survey::Survey;
 
 /// Traffic with less than this share of an iteration's critical path cannot decide the iteration's time.
@@ -21,7 +20,6 @@ pub(crate) struct FluidRun<'a> {
     pub records: &'a Records,
     pub metrics: &'a Metrics,
     pub sources: &'a Provenances,
-    pub stalls: &'a [Stall],
     /// Whether pauses cannot be ruled out.
     pub may_pause: bool,
     /// Whether windows are chosen for the worst cases of this pass, after it has ended.

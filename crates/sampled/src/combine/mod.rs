@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use fabric_measure::estimates::FLUID_TAIL_ERROR;
 use fabric_measure::{Better, Metric, MetricKey};
 use fabric_model::units::Time;
-use fabric_records::{Estimate, Gap, SampledWindow, Sampling};
+use fabric_records::{Estimate, SampledWindow, Sampling};
 
 pub(crate) use fluid_run::FluidRun;
 
@@ -34,7 +34,6 @@ use range::Range;
 /// What the windows and solos add to the summary of a run.
 pub(crate) struct Combined {
     pub sampling: Sampling,
-    pub gaps: Vec<Gap>,
     /// The sums of [`crate::window::WindowResult::watchdog`].
     pub watchdog: [u64; 2],
 }
@@ -92,11 +91,7 @@ pub(crate) fn combine(
     };
     let all = Vec::from_iter(samples.iter().chain(solos.iter().copied()));
     let watchdog = std::array::from_fn(|kind| all.iter().map(|it| it.packets.watchdog[kind]).sum());
-    Ok(Combined {
-        sampling,
-        gaps: crate::gaps::windows::find(&all, !run.stalls.is_empty(), &run.experiment.fabric),
-        watchdog,
-    })
+    Ok(Combined { sampling, watchdog })
 }
 
 fn listed(sample: &Sample) -> SampledWindow {
@@ -142,9 +137,8 @@ fn estimate(
             // The checkpoint of a job is far longer than a window.
             let as_traffic =
                 || Some(run.with_fluid_interval(stretch_of(tag)?.map(|it| fluid * it), key));
-            let range = tails::estimate((tag, key.metric), fluid, run, samples, solos)
-                .or_else(as_traffic)?;
-            return tails::with_stalls(range, (tag, key.metric), run);
+            return tails::estimate((tag, key.metric), fluid, run, samples, solos)
+                .or_else(as_traffic);
         }
         IterationP99 => stretch_of(tag)?.for_a_tail().map(|it| fluid * it),
         IterationTime | LastDelivery => {

@@ -8,7 +8,6 @@
 
 use std::collections::BTreeMap;
 
-use fabric_measure::estimates::FLUID_TAIL_ERROR;
 use fabric_measure::samples::nearest_rank;
 use fabric_measure::{Metric, MetricKey};
 use fabric_model::units::{Duration, Rate, Time};
@@ -18,7 +17,6 @@ use itertools::Itertools;
 use super::fluid_run::FluidRun;
 use super::range::Range;
 use super::stretch::{self, Measured, SHARE_OF_CORRECTION};
-use crate::gaps::Stall;
 use crate::parts::Part;
 use crate::progress::Progress;
 use crate::sample::Sample;
@@ -240,31 +238,6 @@ fn at_line_rate(operations: &[Operation], percent: f64, run: &FluidRun<'_>) -> O
         (*until - it.span.from + fabric.base_rtt.scaled(0.5)).as_nanos() as f64
     });
     percentile(times, percent)
-}
-
-/// Widens the `range` of the `metric` of `tag` by what the stalls after faults can do to the operations that meet them.
-pub(super) fn with_stalls(range: Range, of: (&str, Metric), run: &FluidRun<'_>) -> Option<Range> {
-    let ((loads, percent), rto) = (operations_of(of, run), run.experiment.fabric.settings.nic.rto);
-    let with = |change: &dyn Fn(&Stall) -> f64| {
-        let changed = |operation: &Operation| {
-            // With packets the operation may last longer, and one stall may keep it until the next.
-            let mut span = operation.span;
-            span.until = span.from + span.length().scaled(FLUID_TAIL_ERROR);
-            let met = run.stalls.iter().filter(|stall| {
-                let is_met = stall.span(rto).overlap(span) > Duration::ZERO;
-                if is_met {
-                    span.until = span.until + stall.span(rto).length();
-                }
-                is_met
-            });
-            time(operation) + met.map(change).sum::<f64>()
-        };
-        loads.iter().filter_map(|all| percentile(all.iter().map(changed), percent)).reduce(f64::max)
-    };
-    let fluid = with(&|_| 0.0)?;
-    let shorter = fluid - with(&|it| -(it.stale.as_nanos() as f64))?;
-    let longer = with(&|it| it.span(rto).length().as_nanos() as f64)? - fluid;
-    Some(Range { low: (range.low - shorter).max(0.0), high: range.high + longer, ..range })
 }
 
 fn percentile(times: impl Iterator<Item = f64>, percent: f64) -> Option<f64> {

@@ -1,11 +1,10 @@
 //! The ways in which a switch can pause, trim, drop or lock up, and what rules each of them out.
 
-use fabric_measure::estimates::FLUID_FABRIC_ERROR;
 use fabric_model::{Fabric, SliceLayout};
 use fabric_records::Effect;
 
 use super::usage::{SwitchUsage, Usage};
-use super::{ANY_OVERFLOW, ANY_SPEED, Gaps};
+use super::{ANY_OVERFLOW, ANY_SPEED, FABRIC_ERROR, Gaps};
 
 pub(super) fn find(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
     let (settings, priorities) = (&fabric.settings, &usage.observed.priorities);
@@ -36,7 +35,7 @@ pub(super) fn find(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
     );
     gaps.add_if(
         !settings.watchdog.is_on()
-            && usage.longest_pause.scaled(FLUID_FABRIC_ERROR) > settings.watchdog.bound,
+            && usage.longest_pause.scaled(FABRIC_ERROR) > settings.watchdog.bound,
         "without a watchdog, a port can stay paused beyond `watchdog.bound`",
         &[Effect::Deadlocks],
     );

@@ -3,14 +3,13 @@
 //! Switches mark at random, and the engines draw different marks. Under a scheme that recovers by timers, a QP that gets
 //! a CNP in only one of them stays slower there long after the queue has gone. Windows inherit the fluid model's luck.
 
-use fabric_measure::estimates::FLUID_FABRIC_ERROR;
 use fabric_model::Fabric;
 use fabric_model::schemes::{CcEvent, Path};
 use fabric_model::units::{Duration, Rate, Time};
 use fabric_records::Effect;
 
 use super::usage::{SwitchUsage, Usage};
-use super::{ANY_SPEED, Gaps};
+use super::{ANY_SPEED, FABRIC_ERROR, Gaps};
 
 /// A scheme that has not recovered after so many ticks of its timers is taken never to recover.
 const MAX_TICKS: usize = 100_000;
@@ -31,7 +30,7 @@ pub(super) fn find(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
 
 /// The fluid model does not show a queue that is shorter than a step.
 fn may_mark(switch: &SwitchUsage, fabric: &Fabric) -> bool {
-    let deepest = switch.peak_queue * FLUID_FABRIC_ERROR + switch.step_bytes_of_port;
+    let deepest = switch.peak_queue * FABRIC_ERROR + switch.step_bytes_of_port;
     let ports = fabric.topology.ports(switch.node).iter();
     ports
         .filter_map(|port| fabric.ecn_at(switch.node, port.cable.rate))

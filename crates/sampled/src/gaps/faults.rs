@@ -1,142 +1,263 @@
 //! What the fluid model leaves out of each kind of fault.
 //!
 //! A link that goes down loses the packets on it, and routes can loop until they have converged. Whose packets those are is
-//! luck, so not even a window rules a timeout out. But the settings bound what that can cost.
+//! luck, so not even a window rules a timeout out. A load is therefore spared only if its [exposure](super::exposure) is
+//! slight and no window has seen it wait. The settings bound what the others can lose.
 
-use fabric_measure::estimates::FLUID_TAIL_ERROR;
+use std::collections::BTreeSet;
+
 use fabric_model::Fabric;
-use fabric_model::fault::{Fault, FaultKind};
+use fabric_model::fault::{Fault, FaultKind, dead_ports, lost_neighbours};
 use fabric_model::ids::NodeId;
-use fabric_model::topology::Tier;
 use fabric_model::units::{Duration, Time};
-use fabric_records::Effect;
+use fabric_model::workload::LoadKind;
+use fabric_records::{Effect, Gap};
 use itertools::Itertools;
 
-use super::usage::Usage;
-use super::{ANY_SPEED, Gaps};
+use super::changes::{self, Change, peer_at};
+use super::exposure::{AtChange, ExposureMeter, outages, time_to_recover};
+use super::stalls::{self, Delay, Hazard, MAX_CHANCE};
+use super::waiting::{delayed_by, names_delayed_by};
+use super::{ANY_OVERFLOW, ANY_SPEED, Evidence, Gaps, TAIL_ERROR, windows};
+use crate::parts::Part;
 use crate::span::Span;
 
-/// The time after a link has gone down or come back, for which traffic can stand still.
-#[derive(Clone, Copy)]
-pub(crate) struct Stall {
-    at: Time,
-    /// How long routes can be stale. The fluid model has about this much of the stall.
-    pub stale: Duration,
-    /// How long the watchdog can take to break a cycle of pauses that those routes have made.
-    locked: Duration,
-}
+/// Each retry of a packet would have to be lost at the very instant of another fault. That is allowed for so often.
+const MAX_LOSSES_IN_A_ROW: u64 = 3;
 
-impl Stall {
-    /// Returns the longest stall of a QP with this `rto`, whose last packet is lost at the last moment.
-    pub fn span(self, rto: Duration) -> Span {
-        Span { from: self.at, until: self.at + self.stale + self.locked + rto }
-    }
-}
+const CUT_OFF: &str = "a fault cuts hosts off, and luck decides how many timeouts that costs";
 
-fn cuts_links(fault: &Fault) -> bool {
-    match fault.kind {
-        FaultKind::LinkDown { peer: _, port: _ } | FaultKind::Crash | FaultKind::Isolate => true,
-        FaultKind::SlowLink { peer: _, port: _, rate: _ } => false,
-        // The fluid model refuses these.
-        FaultKind::Freeze
-        | FaultKind::PauseStorm
-        | FaultKind::BitErrors { peer: _, port: _, ber: _ } => false,
-    }
-}
+/// This must follow the other gaps, because traffic that can be any amount late can meet a fault in any phase.
+pub(super) fn find(evidence: &Evidence<'_>, gaps: &mut Gaps) {
+    let Evidence { experiment, usage, .. } = *evidence;
+    let (fabric, settings) = (&experiment.fabric, &experiment.fabric.settings);
+    uneven_spraying(evidence, gaps);
+    let is_astray =
+        gaps.0.iter().any(|it| it.tags.is_empty() && it.effects.contains(&Effect::Worse));
+    let meter = evidence.meter.filter(|it| !is_astray && !has_valleys(it, fabric));
+    let hazards = hazards(evidence, meter);
+    let outage = outage(evidence);
+    of_loads(evidence, meter, &hazards, gaps);
 
-fn ends_of(fault: &Fault) -> impl Iterator<Item = NodeId> {
-    [fault.node].into_iter().chain(fault.kind.links().map(|it| it.0))
-}
-
-/// Returns the longest timeout of any QP of the run.
-fn longest_rto(fabric: &Fabric, usage: &Usage) -> Duration {
-    usage.observed.timers.iter().map(|it| it.rto).max().unwrap_or(fabric.settings.nic.rto)
-}
-
-/// Returns the stalls of the faults that packets can meet, each with its fault. A packet run can last longer than the
-/// fluid pass, and each stall lengthens it further.
-fn stalls_by_fault<'a>(fabric: &'a Fabric, usage: &Usage) -> Vec<(Stall, &'a Fault)> {
-    let (settings, rto) = (&fabric.settings, longest_rto(fabric, usage));
-    let is_idle_host = |node| {
-        fabric.topology.is_host(node)
-            && fabric.topology.domain_of(node).is_none()
-            && !usage.busy_nodes.contains(&node)
-    };
-    let faults = fabric.faults.iter().filter(|it| cuts_links(it) && !ends_of(it).any(is_idle_host));
-    let changes = faults.flat_map(|it| [(it.from, it), (it.until, it)]).sorted_by_key(|it| it.0);
-    // No packet meets a link that is down from the start, if the routes know of that at once.
-    let changes =
-        changes.filter(|it| it.0 > Time::ZERO || settings.routing.reconvergence > Duration::ZERO);
-    let can_lock = !settings.priorities.lossless.is_empty();
-    let locked = if can_lock { settings.watchdog.time_to_act() } else { Duration::ZERO };
-    let mut end = Time::ZERO + usage.end.elapsed().scaled(FLUID_TAIL_ERROR);
-    let stalls = changes.map_while(|(at, fault)| {
-        let stall = Some(Stall { at, stale: settings.routing.reconvergence, locked })
-            .filter(|_| at < end)?;
-        end = end + stall.span(rto).length();
-        Some((stall, fault))
-    });
-    stalls.collect()
-}
-
-/// Returns the stalls that packets can meet.
-pub(crate) fn stalls(fabric: &Fabric, usage: &Usage) -> Vec<Stall> {
-    stalls_by_fault(fabric, usage).into_iter().map(|it| it.0).collect()
-}
-
-pub(super) fn find(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
-    let (settings, stalls) = (&fabric.settings, stalls_by_fault(fabric, usage));
-    gaps.add_if(
-        settings.max_paths_at_once() > 1.0 && sprays_unevenly(fabric, usage),
-        "packets are sprayed over paths of unequal capacity or delay, which the fluid model merges",
-        ANY_SPEED,
-    );
-    let strikes_hosts = |fault: &Fault| {
-        ends_of(fault).any(|it| fabric.topology.is_host(it))
-            || (fault.kind.links().is_none() && fabric.topology.tier(fault.node) == Tier::Leaf)
-    };
-    gaps.add_if(
-        usage.observed.has_disconnected || stalls.iter().any(|it| strikes_hosts(it.1)),
-        "a fault cuts hosts off, and luck decides how many timeouts that costs",
-        &[Effect::Worse, Effect::Better, Effect::Drops, Effect::Undelivered],
-    );
-    if stalls.is_empty() {
-        return;
-    }
-    let total = |rto| stalls.iter().map(|it| it.0.span(rto).length()).sum::<Duration>();
-    let stall = Effect::Stall {
-        longer_ns: total(longest_rto(fabric, usage)).as_nanos(),
-        shorter_ns: stalls.iter().map(|it| it.0.stale.as_nanos()).sum(),
-        count: Some(stalls.len() as u64),
-    };
+    let has_crossings = hazards.iter().any(|it| it.risks.is_none_or(|risks| !risks.is_empty()));
+    let can_lock = hazards.iter().any(|it| it.locked > Duration::ZERO);
     let reason = "a link that fails loses packets, and luck decides whether they cost a timeout";
-    gaps.add_if(true, reason, &[stall, Effect::Drops]);
+    gaps.add_if(!hazards.is_empty(), reason, &[Effect::Drops]);
     let reason = "routes can loop after a fault, which they never do in the fluid model";
-    let can_lock = !settings.priorities.lossless.is_empty();
-    gaps.add_if(can_lock, reason, &[Effect::Deadlocks, Effect::Pauses]);
+    let is_lossless = !settings.priorities.lossless.is_empty();
+    gaps.add_if(is_lossless && has_crossings, reason, &[Effect::Pauses]);
+    gaps.add_if(can_lock, reason, &[Effect::Deadlocks]);
     let lacks_room = fabric.worst_headroom_shortfall(|it| it.own.or(it.pool)).is_some()
         || settings.switch.queue_limit.is_some()
-        || usage
-            .observed
-            .priorities
-            .iter()
+        || (usage.observed.priorities.iter())
             .any(|&it| !settings.priorities.lossless.contains(it) && !settings.trims(it));
-    gaps.add_if(lacks_room, reason, super::ANY_OVERFLOW);
-    let may_give_up = usage.observed.timers.iter().any(|it| total(it.rto) >= it.give_up_after);
+    gaps.add_if(has_crossings && lacks_room, reason, ANY_OVERFLOW);
+
+    let longest_silence = |rto| {
+        let stalls = hazards.iter().map(|it| it.span(rto).length());
+        stalls.k_largest(MAX_LOSSES_IN_A_ROW as usize).sum::<Duration>()
+    };
+    let may_give_up = usage.observed.timers.iter().any(|&it| {
+        let cut = outage.map(|span| (span.until + time_to_recover(it, fabric)) - span.from);
+        longest_silence(it.rto) >= it.give_up_after.saturating_sub(cut.unwrap_or_default())
+    });
     gaps.add_if(
         may_give_up || (can_lock && !settings.watchdog.is_on()),
         "a fault can stall a QP until it gives up",
-        &[Effect::Worse, Effect::Undelivered],
+        &[if outage.is_some() { Effect::Drops } else { Effect::Worse }, Effect::Undelivered],
     );
+    // Only the faults of hosts are followed load by load.
+    let has_other_cuts =
+        usage.observed.has_disconnected && (outage.is_none() || !hazards.is_empty());
+    gaps.add_if(
+        has_other_cuts || (outage.is_some() && (meter.is_none() || may_give_up)),
+        CUT_OFF,
+        &[Effect::Worse, Effect::Better, Effect::Drops, Effect::Undelivered],
+    );
+    gaps.add_if(outage.is_some(), CUT_OFF, &[Effect::Drops]);
+}
+
+/// Returns whether the routes allow a cycle of pauses even when they have converged.
+fn has_valleys(meter: &ExposureMeter<'_>, fabric: &Fabric) -> bool {
+    let lost = meter.changes.iter().map(|change| {
+        let dead = dead_ports(&fabric.faults, change.stale.from, &fabric.topology);
+        Vec::from_iter(lost_neighbours(&dead, &fabric.topology).into_iter().sorted())
+    });
+    let from_start = dead_ports(&fabric.faults, Time::ZERO, &fabric.topology);
+    let mut lost = lost.chain([lost_neighbours(&from_start, &fabric.topology)]).unique();
+    lost.any(|it| !it.is_empty() && fabric.topology.has_valley_around(it.into_iter()))
+}
+
+/// Returns the longest timeout of any QP of the run.
+fn longest_rto(Evidence { experiment, usage, .. }: &Evidence<'_>) -> Duration {
+    let rtos = usage.observed.timers.iter().map(|it| it.rto);
+    rtos.max().unwrap_or(experiment.fabric.settings.nic.rto)
+}
+
+/// Returns the hazards that packets can meet. A packet run can last longer than the fluid pass, and each stall
+/// lengthens it further.
+fn hazards<'a>(evidence: &Evidence<'a>, meter: Option<&'a ExposureMeter<'_>>) -> Vec<Hazard<'a>> {
+    let fabric = &evidence.experiment.fabric;
+    let is_lossless = !fabric.settings.priorities.lossless.is_empty();
+    let locked = if is_lossless { fabric.settings.watchdog.time_to_act() } else { Duration::ZERO };
+    let unknown = |stale| Hazard {
+        stale,
+        loses_packets: true,
+        changes_routes: true,
+        locked,
+        risks: None,
+        residence: 0.0,
+        seen_waiting: BTreeSet::new(),
+    };
+    let all = match (meter, evidence.meter) {
+        (Some(meter), _) => {
+            let changes = meter.changes.iter().zip(&meter.exposure.of_changes);
+            Vec::from_iter(changes.map(|(change, found)| Hazard {
+                loses_packets: change.loses_packets,
+                changes_routes: change.changes_routes,
+                locked: if can_lock(change, found, evidence) { locked } else { Duration::ZERO },
+                risks: Some(&found.risks),
+                residence: residence(change, evidence),
+                seen_waiting: windows::waiting_after(change.stale.from, evidence.samples),
+                stale: change.stale,
+            }))
+        }
+        (None, Some(meter)) => meter.changes.iter().map(|it| unknown(it.stale)).collect(),
+        (None, None) => changes::stale_spans(fabric).into_iter().map(unknown).collect(),
+    };
+    let (mut end, rto) = (last_end(evidence), longest_rto(evidence));
+    let met = all.into_iter().take_while(|it| {
+        let is_met = it.stale.from < end;
+        end = end + it.span(rto).length();
+        is_met
+    });
+    met.collect()
+}
+
+/// Returns when a packet run ends at the latest, if it has no stall.
+fn last_end(evidence: &Evidence<'_>) -> Time {
+    Time::ZERO + evidence.usage.end.elapsed().scaled(TAIL_ERROR)
+}
+
+/// Returns whether looping packets may lock the fabric. That takes data at a dead end. Packets rule it out if a window
+/// has had all the time of the stale routes without a pause at the dead ends, and the traffic at other times is too light.
+fn can_lock(change: &Change<'_>, found: &AtChange, evidence: &Evidence<'_>) -> bool {
+    let topology = &evidence.experiment.fabric.topology;
+    let is_upper = |&&it: &&_| topology.tier(peer_at(it, topology)) <= topology.tier(it.0);
+    let dead_ends = Vec::from_iter(change.ports.iter().filter(is_upper).map(|it| it.0));
+    let is_calm = windows::is_calm(change.stale, &dead_ends, evidence);
+    change.changes_routes && found.has_detours && !(is_calm && found.unseen_lock < MAX_CHANCE)
+}
+
+/// Returns for how many seconds a packet can be on a link of the `change`, or queued for it.
+fn residence(change: &Change<'_>, Evidence { experiment, usage, .. }: &Evidence<'_>) -> f32 {
+    let fabric = &experiment.fabric;
+    let of_port = |&(node, port): &_| {
+        let link = fabric.topology.outgoing(node, port);
+        let queued = usage.waits.get(&(node, port)).copied().unwrap_or_default();
+        fabric.latency().hop(link, fabric.largest_frame()) + queued
+    };
+    let total: Duration = change.ports.iter().map(of_port).sum();
+    total.as_picos() as f32 * 1e-12 / change.ports.len() as f32
+}
+
+/// Returns the time from the first to the last fault of a host that has any traffic.
+fn outage(evidence: &Evidence<'_>) -> Option<Span> {
+    let Evidence { experiment, usage, .. } = *evidence;
+    let is_busy = |host: &NodeId| {
+        usage.observed.has_disconnected
+            || usage.busy_nodes.contains(host)
+            || experiment.fabric.topology.domain_of(*host).is_some()
+    };
+    let all = outages(&experiment.fabric).into_iter();
+    all.filter(|it| is_busy(&it.0) && it.1.from < last_end(evidence))
+        .map(|it| it.1)
+        .reduce(Span::joined)
+}
+
+/// Adds the stalls of each load, and takes the bounds off the jobs that lose a host.
+fn of_loads(
+    evidence: &Evidence<'_>,
+    meter: Option<&ExposureMeter<'_>>,
+    hazards: &[Hazard<'_>],
+    gaps: &mut Gaps,
+) {
+    let (experiment, fabric) = (evidence.experiment, &evidence.experiment.fabric);
+    let reason = "a link that fails loses packets, and luck decides whether they cost a timeout";
+    let Some(meter) = meter else {
+        let delay = stalls::of_load(hazards, |_| true, longest_rto(evidence));
+        return gaps.add_if(delay.count > 0, reason, &[delay.effect(None)]);
+    };
+    let (plain, cut_off) = (fabric.settings.plain_timers(), &meter.exposure.cut_off);
+    let outage = outage(evidence);
+    let outage_ns =
+        outage.map_or(0, |it| ((it.until + time_to_recover(plain, fabric)) - it.from).as_nanos());
+    let tags = 0..experiment.tags.len() as u32;
+    let delayed = Vec::from_iter(tags.clone().map(|tag| delayed_by(tag, experiment)));
+    for tag in tags {
+        let is_punctual = meter.is_punctual[tag as usize];
+        let are_own = |part: &Part| delayed[part.tag as usize].contains(&tag);
+        let rto = if is_punctual { plain.rto } else { longest_rto(evidence) };
+        let is_cut_off = is_punctual && cut_off.iter().any(are_own);
+        let delay = stalls::of_load(hazards, are_own, rto);
+        let delay = delay.and_either_way(if is_cut_off { outage_ns } else { 0 });
+        if delay == Delay::default() {
+            continue;
+        }
+        let operations = evidence.survey.filter(|_| is_punctual).and_then(|survey| {
+            let load = fabric.loads.iter().filter(|it| it.tag.0 == tag).exactly_one().ok()?;
+            let each = survey.operations_of(load.first_id.0).into_iter().map(|it| {
+                let cut = if cut_off.contains(&it.part) { outage_ns } else { 0 };
+                let delay = stalls::of_operation(hazards, &it, rto).and_either_way(cut);
+                (it.span.length().as_nanos(), delay)
+            });
+            Some(Vec::from_iter(each)).filter(|it| !it.is_empty())
+        });
+        let effects = [delay.effect(operations.as_deref())];
+        let gap = Gap::new(if is_cut_off { CUT_OFF } else { reason }, &effects);
+        gaps.add_for(gap, vec![experiment.tags[tag as usize].clone()]);
+    }
+    // A job also needs the ranks that send only within their scale-up domains.
+    let is_cut = |host| {
+        let mates = fabric.topology.domain_of(host).map(|it| fabric.topology.hosts_of_domain(it));
+        mates.unwrap_or(&[host]).iter().any(|it| meter.outages.contains_key(it))
+    };
+    let jobs = fabric.loads.iter().filter(|load| {
+        matches!(load.kind, LoadKind::Job(_) | LoadKind::Collective(_))
+            && outage.is_some()
+            && load.hosts.iter().copied().any(is_cut)
+    });
+    let others = cut_off.iter().map(|it| it.tag).filter(|&it| !meter.is_punctual[it as usize]);
+    let tags = names_delayed_by(jobs.map(|it| it.tag.0).chain(others), experiment);
+    gaps.add_for(Gap::new(CUT_OFF, ANY_SPEED), tags);
 }
 
 /// The fluid model spreads sprayed bytes rightly if whole switches are missing, or all the links between one pair of them.
-fn sprays_unevenly(fabric: &Fabric, usage: &Usage) -> bool {
-    let of_links =
-        || fabric.faults.iter().filter(|it| it.kind.links().is_some() && it.from < usage.end);
-    let is_partial = |fault: &Fault| !matches!(fault.kind, FaultKind::LinkDown { port: None, .. });
-    let in_order = of_links().sorted_by_key(|it| it.from);
-    usage.observed.sprays_unevenly
-        || of_links().any(is_partial)
-        || in_order.tuple_windows().any(|(first, next)| next.from < first.until)
+/// If faults make the paths more unequal than that, windows can show that it is near enough.
+fn uneven_spraying(evidence: &Evidence<'_>, gaps: &mut Gaps) {
+    let Evidence { experiment, usage, .. } = *evidence;
+    let faults = experiment.fabric.faults.iter();
+    let of_links = faults.filter(|it| it.kind.links().is_some() && it.from < usage.end);
+    let span_of = |it: &Fault| Span { from: it.from, until: it.until };
+    let is_partial = |fault: &&Fault| !matches!(fault.kind, FaultKind::LinkDown { port: None, .. });
+    let mut uneven = Vec::from_iter(of_links.clone().filter(is_partial).map(span_of));
+    let mut last_end = Time::ZERO;
+    for fault in of_links.sorted_by_key(|it| it.from) {
+        uneven.extend(
+            (fault.from < last_end)
+                .then(|| Span { until: fault.until.min(last_end), ..span_of(fault) }),
+        );
+        last_end = last_end.max(fault.until);
+    }
+    let reason = "packets are sprayed over paths of unequal capacity or delay, which the fluid model merges";
+    let open = match usage.observed.sprays_unevenly {
+        _ if experiment.fabric.settings.max_paths_at_once() <= 1.0 => return,
+        true => None,
+        false if uneven.is_empty() => return,
+        false => windows::disagreeing_during(&uneven, evidence),
+    };
+    match open {
+        Some(tags) => gaps.add_for(Gap::new(reason, ANY_SPEED), names_delayed_by(tags, experiment)),
+        None => gaps.add_if(true, reason, ANY_SPEED),
+    }
 }

@@ -15,20 +15,33 @@
 //! See `journal/530-gaps.md`.
 
 mod buffers;
+mod changes;
 mod cuts;
+mod exposure;
 mod faults;
 mod resolution;
 mod settings;
+mod stalls;
 mod usage;
-pub(crate) mod windows;
+mod waiting;
+mod windows;
 
-use fabric_measure::estimates::FLUID_TAIL_ERROR;
 use fabric_model::Experiment;
 use fabric_model::units::Duration;
 use fabric_records::{Effect, Estimation, Gap};
 
-pub(crate) use faults::{Stall, stalls};
+pub(crate) use changes::stale_spans;
+pub(crate) use exposure::{Exposure, ExposureMeter};
 pub(crate) use usage::Usage;
+
+use crate::sample::Sample;
+use crate::survey::Survey;
+
+/// A queue or a pause is taken to stay under a limit if so many times the fluid model's does.
+const FABRIC_ERROR: f64 = 4.0;
+
+/// The same for the time of a message, or of the whole run.
+const TAIL_ERROR: f64 = 2.0;
 
 /// The effects of a gap that changes how traffic moves, and loses none.
 const ANY_SPEED: &[Effect] = &[Effect::Worse, Effect::Better];
@@ -37,14 +50,26 @@ const ANY_SPEED: &[Effect] = &[Effect::Worse, Effect::Better];
 const ANY_OVERFLOW: &[Effect] =
     &[Effect::Worse, Effect::Better, Effect::Overflow, Effect::Undelivered];
 
-/// Returns what is left open by the fluid pass of an `experiment`, which has had this `usage` of the fabric.
-pub(crate) fn of_pass(experiment: &Experiment, usage: &Usage) -> Estimation {
-    let mut gaps = Gaps::default();
-    faults::find(&experiment.fabric, usage, &mut gaps);
+/// What is known of a run.
+#[derive(Clone, Copy)]
+pub(crate) struct Evidence<'a> {
+    pub experiment: &'a Experiment,
+    pub usage: &'a Usage,
+    pub meter: Option<&'a ExposureMeter<'a>>,
+    /// Only a sampled run has these. The samples are those of windows and of solos.
+    pub survey: Option<&'a Survey>,
+    pub samples: &'a [&'a Sample],
+}
+
+/// Returns what the `evidence` leaves open.
+pub(crate) fn find(evidence: &Evidence<'_>) -> Estimation {
+    let (Evidence { experiment, usage, .. }, mut gaps) = (*evidence, Gaps::default());
     buffers::find(&experiment.fabric, usage, &mut gaps);
     cuts::find(&experiment.fabric, usage, &mut gaps);
     settings::find(experiment, usage, &mut gaps);
     resolution::find(&experiment.fabric, usage, &mut gaps);
+    windows::find(evidence, &mut gaps);
+    faults::find(evidence, &mut gaps);
     gaps.add_if(
         experiment.fabric.settings.until.is_some_and(|it| may_last(it, usage, &gaps)),
         "packets may not have finished at the time in `until`",
@@ -66,7 +91,7 @@ fn may_last(until: Duration, usage: &Usage, gaps: &Gaps) -> bool {
         _ => 0.0,
     });
     let end = (usage.end + usage.observed.step).as_nanos() as f64;
-    end * FLUID_TAIL_ERROR + more.sum::<f64>() >= until.as_nanos() as f64
+    end * TAIL_ERROR + more.sum::<f64>() >= until.as_nanos() as f64
 }
 
 #[derive(Default)]
@@ -76,6 +101,13 @@ impl Gaps {
     fn add_if(&mut self, applies: bool, reason: &str, effects: &[Effect]) {
         if applies {
             self.0.push(Gap::new(reason, effects));
+        }
+    }
+
+    /// Adds a `gap` that affects only these `tags`, if there are any.
+    fn add_for(&mut self, gap: Gap, tags: Vec<String>) {
+        if !tags.is_empty() {
+            self.0.push(Gap { tags, ..gap });
         }
     }
 

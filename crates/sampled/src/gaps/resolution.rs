@@ -1,19 +1,18 @@
 //! What happens in less than a step of the fluid model, and so cannot be resolved by it.
 
-use fabric_measure::estimates::FLUID_FABRIC_ERROR;
 use fabric_model::Fabric;
 use fabric_model::fault::FaultKind;
 
 use super::buffers::pool_of;
 use super::usage::{SwitchUsage, Usage};
-use super::{ANY_SPEED, Gaps};
+use super::{ANY_SPEED, FABRIC_ERROR, Gaps};
 
 pub(super) fn find(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
     let (step, watchdog) = (usage.observed.step, &fabric.settings.watchdog);
     let mut slowdowns =
         fabric.faults.iter().filter(|it| matches!(it.kind, FaultKind::SlowLink { .. }));
     gaps.add_if(
-        slowdowns.any(|it| it.until < it.from + step.scaled(FLUID_FABRIC_ERROR)),
+        slowdowns.any(|it| it.until < it.from + step.scaled(FABRIC_ERROR)),
         "a link is slow for only a few steps, and the fluid model knows only its mean rate in each",
         ANY_SPEED,
     );

@@ -3,7 +3,6 @@
 //! The patterns here have no `..`, so a new setting does not compile until it has been classed. One that is not modelled
 //! is bound to a name, and makes a gap when it is in use.
 
-use fabric_measure::estimates::{FLUID_FABRIC_ERROR, FLUID_TAIL_ERROR};
 use fabric_model::ids::Priority;
 use fabric_model::schemes::AnyScheme;
 use fabric_model::schemes::plugin::Handler;
@@ -14,7 +13,8 @@ use fabric_records::{Effect, Gap};
 use itertools::Itertools;
 
 use super::usage::Usage;
-use super::{ANY_OVERFLOW, ANY_SPEED, Gaps};
+use super::waiting::names_delayed_by;
+use super::{ANY_OVERFLOW, ANY_SPEED, FABRIC_ERROR, Gaps, TAIL_ERROR};
 use crate::survey::MAX_TAGS;
 
 /// Ultra Ethernet recommends at least so many entropy values. With fewer, a QP's packets do not spread evenly.
@@ -161,7 +161,7 @@ fn of_routing(routing: &RoutingSettings, usage: &Usage, fabric: &Fabric, gaps: &
     let skew =
         waits.max().unwrap_or_default() + usage.observed.step + longest.saturating_sub(shortest);
     gaps.add_if(
-        fabric.settings.nic.recovery == Recovery::GoBackN && skew.scaled(FLUID_FABRIC_ERROR) > *flowlet_gap,
+        fabric.settings.nic.recovery == Recovery::GoBackN && skew.scaled(FABRIC_ERROR) > *flowlet_gap,
         "paths can differ by more than `routing.flowlet_gap`, and go-back-N discards a flowlet that overtakes another",
         ANY_SPEED,
     );
@@ -283,11 +283,11 @@ fn timeouts(experiment: &Experiment, usage: &Usage, gaps: &mut Gaps) {
         if round_trip > Duration::ZERO {
             let reason =
                 format!("packets of {tag} can wait in queues until their retransmission timeout");
-            gaps.0.push(Gap { load: Some(tag.clone()), ..Gap::new(reason, ANY_SPEED) });
+            gaps.add_for(Gap::new(reason, ANY_SPEED), names_delayed_by([id as u32], experiment));
         }
     }
     gaps.add_if(
-        usage.observed.timers.iter().any(|it| longest.scaled(FLUID_TAIL_ERROR) > it.give_up_after),
+        usage.observed.timers.iter().any(|it| longest.scaled(TAIL_ERROR) > it.give_up_after),
         "packets can wait in queues until their senders give up",
         &[Effect::Worse, Effect::Better, Effect::Undelivered],
     );

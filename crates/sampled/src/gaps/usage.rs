@@ -1,12 +1,13 @@
 //! The most that packets are expected to ask of each switch, going by the totals of the fluid pass.
 
 use fabric_fluid::Observations;
-use fabric_measure::estimates::FLUID_FABRIC_ERROR;
 use fabric_model::Fabric;
-use fabric_model::ids::NodeId;
+use fabric_model::ids::{NodeId, PortId};
 use fabric_model::record::{Event, Record};
 use fabric_model::units::{Duration, Time};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::FABRIC_ERROR;
 
 /// How a fluid pass has used the fabric.
 pub(crate) struct Usage {
@@ -18,6 +19,8 @@ pub(crate) struct Usage {
     pub(super) busy_nodes: FxHashSet<NodeId>,
     /// The switches among those.
     pub(super) switches: Vec<SwitchUsage>,
+    /// The longest that each port between switches needed for its queue, if it had one.
+    pub(super) waits: FxHashMap<(NodeId, PortId), Duration>,
 }
 
 pub(super) struct SwitchUsage {
@@ -39,12 +42,12 @@ pub(super) struct SwitchUsage {
 impl SwitchUsage {
     /// Returns the upper end of the interval of the switch's deepest queue.
     pub fn deepest_queue(&self) -> f64 {
-        self.peak_queue * FLUID_FABRIC_ERROR + self.step_bytes
+        self.peak_queue * FABRIC_ERROR + self.step_bytes
     }
 
     /// Returns the same for the bytes that one priority group holds.
     pub fn fullest_group(&self) -> f64 {
-        (self.peak_buffer + self.step_bytes_of_port) * FLUID_FABRIC_ERROR
+        (self.peak_buffer + self.step_bytes_of_port) * FABRIC_ERROR
     }
 }
 
@@ -58,6 +61,7 @@ impl Usage {
     /// longest pause.
     pub fn of(observed: Observations, totals: &[Record], end: Time, fabric: &Fabric) -> Self {
         let (mut busy_nodes, mut switches) = (FxHashSet::default(), Vec::new());
+        let mut waits = FxHashMap::default();
         for records in totals.chunk_by(|a, b| a.node == b.node) {
             let mut switch = SwitchUsage {
                 node: records[0].node,
@@ -88,6 +92,7 @@ impl Usage {
                         switch.peak_queue = switch.peak_queue.max(totals.peak_queue.as_f64());
                         if !link.to_host {
                             let drain = link.cable.rate.byte_time().times(totals.peak_queue);
+                            waits.insert((switch.node, *port), drain);
                             switch.longest_drain = switch.longest_drain.max(drain);
                             switch.was_paused_by_switch |= totals.paused > Duration::ZERO;
                         }
@@ -99,6 +104,6 @@ impl Usage {
                 switches.push(switch);
             }
         }
-        Self { observed, end, longest_pause: Duration::ZERO, busy_nodes, switches }
+        Self { observed, end, longest_pause: Duration::ZERO, busy_nodes, switches, waits }
     }
 }

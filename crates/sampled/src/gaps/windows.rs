@@ -1,51 +1,122 @@
-//! The kinds of event that packets had in the windows, and that the fluid model lacked there.
+//! What the windows answer, and the kinds of event that packets had in them and the fluid model lacked.
 //!
 //! A window corrects the fluid model only by how fast bytes moved in it. An event that the model lacks shows that it
 //! is wrong in some other way, whose cost may come long after the window.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use fabric_fluid::Signals;
 use fabric_measure::Metric;
-use fabric_measure::estimates::FLUID_FABRIC_ERROR;
-use fabric_model::Fabric;
-use fabric_records::{Effect, Gap};
+use fabric_model::ids::NodeId;
+use fabric_model::units::Time;
+use fabric_records::Effect;
 
-use super::{ANY_OVERFLOW, ANY_SPEED, Gaps};
+use super::{ANY_OVERFLOW, ANY_SPEED, Evidence, FABRIC_ERROR, Gaps, changes, exposure};
+use crate::parts::Part;
+use crate::progress::Progress;
 use crate::sample::Sample;
+use crate::span::Span;
+use crate::window::after_warm_up;
 
-/// Returns the gaps that these `samples` show, which may be of windows or solos. `has_stalls` says that faults
-/// have lost packets, which is a gap of its own.
-pub(crate) fn find(samples: &[&Sample], has_stalls: bool, fabric: &Fabric) -> Vec<Gap> {
-    let (mut gaps, mut fluid) = (Gaps::default(), Signals::default());
-    samples.iter().for_each(|it| fluid.add(it.fluid_signals));
-    let packets = || samples.iter().map(|it| &it.packets);
-    let had = |metric| packets().any(|it| it.figures.get(metric).is_some_and(|count| count > 0.0));
+/// The engines agree on a tag if their paces differ by less than this factor.
+const MAX_DISAGREEMENT: f64 = 1.25;
+
+/// Windows answer for some traffic only if they have had this share of it, and agree on all but the next share of that.
+const MIN_SHARE_TESTED: f64 = 0.002;
+const MAX_SHARE_DISAGREEING: f64 = 0.25;
+
+/// Returns the parts that wait for a timeout at the end of a window which has had the instant `at`.
+pub(super) fn waiting_after(at: Time, samples: &[&Sample]) -> BTreeSet<Part> {
+    let own = samples.iter().filter(|it| it.window.span.contains(Span::at(at)));
+    own.flat_map(|it| it.packets.timeouts.keys().copied()).collect()
+}
+
+/// Returns whether packets have had all the traffic of a `span`, without a pause between these `switches` and others.
+pub(super) fn is_calm(span: Span, switches: &[NodeId], evidence: &Evidence<'_>) -> bool {
+    let Some(survey) = evidence.survey else { return false };
+    let span = Span { until: span.until.min(survey.end()).max(span.from), ..span };
+    let whole =
+        evidence.samples.iter().filter(|it| it.share >= 1.0 && it.window.solo_tag().is_none());
+    let mut holding = whole.filter(|it| it.window.span.contains(span)).peekable();
+    (holding.peek().is_some() || survey.transmissions_in(span) == 0.0)
+        && holding.all(|it| !switches.iter().any(|node| it.packets.paused_switches.contains(node)))
+}
+
+/// Returns the tags whose pace differed between the engines in the windows within these `spans`. It returns `None` if those
+/// have had too little of their traffic, or if much of it differed, since other tags may then differ at other times.
+pub(super) fn disagreeing_during(spans: &[Span], evidence: &Evidence<'_>) -> Option<Vec<u32>> {
+    let survey = evidence.survey?;
+    let (mut totals, mut tested) = (BTreeMap::<u32, [Progress; 2]>::new(), 0.0);
+    for sample in evidence.samples.iter().filter(|it| it.window.solo_tag().is_none()) {
+        let measured = after_warm_up(sample.window.span, &evidence.experiment.fabric);
+        if spans.iter().all(|it| it.overlap(measured) * 2 <= measured.length()) {
+            continue;
+        }
+        tested += sample.share * survey.transmissions_in(measured);
+        for (engine, parts) in [&sample.fluid, &sample.packets.progress].into_iter().enumerate() {
+            for (part, progress) in parts {
+                let total = &mut totals.entry(part.tag).or_default()[engine];
+                total.bytes += progress.bytes;
+                total.busy += progress.busy;
+            }
+        }
+    }
+    let all = spans.iter().map(|&it| survey.transmissions_in(it)).fold(0.0, f64::max);
+    let bytes: i64 = totals.values().map(|it| it[0].bytes).sum();
+    // The last bytes of a message say little about its pace.
+    let is_slight = |it: &Progress| (it.bytes as f64) < MIN_SHARE_TESTED * bytes as f64;
+    let agrees = |both @ [fluid, packets]: &[Progress; 2]| {
+        both.iter().all(is_slight)
+            || (1.0 / MAX_DISAGREEMENT..MAX_DISAGREEMENT).contains(&(packets.pace() / fluid.pace()))
+    };
+    totals.retain(|_, it| !agrees(it));
+    let differing: i64 = totals.values().map(|it| it[0].bytes).sum();
+    (tested >= MIN_SHARE_TESTED * all && differing as f64 <= MAX_SHARE_DISAGREEING * bytes as f64)
+        .then(|| totals.into_keys().collect())
+}
+
+/// Adds the gaps that the samples show.
+pub(super) fn find(evidence: &Evidence<'_>, gaps: &mut Gaps) {
+    let fabric = &evidence.experiment.fabric;
+    let all = || evidence.samples.iter().map(|it| &it.packets);
     gaps.add_if(
-        had(Metric::Overflow),
+        all().any(|it| it.figures.get(Metric::Overflow) > Some(0.0)),
         "packets overflowed in a window, which ends before their timeouts do",
         ANY_OVERFLOW,
     );
     gaps.add_if(
-        packets().any(|it| it.failed_messages > 0),
+        all().any(|it| it.failed_messages > 0),
         "messages failed in a window",
         &[Effect::Worse, Effect::Undelivered],
     );
-    if has_stalls {
-        return gaps.0;
-    }
+    gaps.add_if(
+        all().any(|it| it.deadlocks + it.untested_cycles > 0),
+        "a window had a cycle of pauses",
+        &[Effect::Worse, Effect::Deadlocks, Effect::Undelivered],
+    );
+
+    // What faults drop, reorder and pause has gaps of its own.
+    let at_faults =
+        changes::stale_spans(fabric).into_iter().chain(exposure::outages(fabric).into_values());
+    let at_faults = Vec::from_iter(at_faults);
+    let is_at_fault =
+        |span: Span| at_faults.iter().any(|it| it.from <= span.until && span.from <= it.until);
+    let samples = Vec::from_iter(evidence.samples.iter().filter(|it| !is_at_fault(it.window.span)));
+    let mut fluid = Signals::default();
+    samples.iter().for_each(|it| fluid.add(it.fluid_signals));
+    let packets = || samples.iter().map(|it| &it.packets);
+    let had = |metric| packets().any(|it| it.figures.get(metric).is_some_and(|count| count > 0.0));
     gaps.add_if(
         had(Metric::Drops) && !had(Metric::Overflow),
         "packets were dropped in a window, which ends before their timeouts do",
         &[Effect::Worse, Effect::Drops, Effect::Undelivered],
     );
+    let longest_pause = packets().filter_map(|it| it.figures.get(Metric::LongestPause));
+    let ns = (longest_pause.fold(0.0, f64::max) * FABRIC_ERROR) as u64;
     gaps.add_if(
-        packets().any(|it| it.deadlocks + it.untested_cycles > 0),
-        "a window had a cycle of pauses",
-        &[Effect::Worse, Effect::Deadlocks, Effect::Undelivered],
-    );
-    gaps.add_if(
-        had(Metric::LongestPause) && fluid.pauses == 0,
+        ns > 0 && fluid.pauses == 0,
         "windows had pauses where the fluid model had none",
-        &[Effect::Worse, Effect::Pauses],
+        &[Effect::Luck { ns }, Effect::Pauses],
     );
     gaps.add_if(
         packets().any(|it| it.resent_packets > 0) && fluid.lost_packets == 0,
@@ -54,13 +125,11 @@ pub(crate) fn find(samples: &[&Sample], has_stalls: bool, fabric: &Fabric) -> Ve
     );
     // A queue counts if it doubles a round trip. Senders that go by their ACKs then keep lower rates after the window.
     let in_round_trip = fabric.topology.cables().map(|it| it.rate.bytes_in(fabric.base_rtt));
-    let expected =
-        fluid.deepest_queue.as_f64() * FLUID_FABRIC_ERROR + in_round_trip.fold(0.0, f64::max);
+    let expected = fluid.deepest_queue.as_f64() * FABRIC_ERROR + in_round_trip.fold(0.0, f64::max);
     gaps.add_if(
         fabric.needs.depends_on_prompt_acks()
             && packets().any(|it| it.figures.get(Metric::PeakQueue) > Some(expected)),
         "windows had queues that the fluid model lacked, and senders slow down for those",
         &[Effect::Worse],
     );
-    gaps.0
 }

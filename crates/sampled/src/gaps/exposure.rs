@@ -1,0 +1,301 @@
+//! How likely each part of the load is to be hurt when a link goes down or comes back.
+//!
+//! With packets, a transfer comes somewhat earlier or later than in the fluid model, so a fault can hit one that it misses
+//! here. The chance of that is taken to fall with their distance in time. It is summed over the transfers that cross the
+//! link, from the records of the fluid pass. See `journal/1160-packets-answer-the-gaps.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use fabric_fluid::Fluid;
+use fabric_measure::Loads;
+use fabric_model::ids::{NodeId, PortId};
+use fabric_model::record::{Event, Record};
+use fabric_model::settings::{QpTimers, Recovery};
+use fabric_model::units::Duration;
+use fabric_model::workload::{LoadKind, Message, WriteStarts};
+use fabric_model::{Experiment, Fabric, SliceLayout};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::changes::{self, Change, Crossing};
+use crate::parts::{Part, PartKind};
+use crate::span::Span;
+use crate::survey::MAX_TAGS;
+
+/// Each change costs a look at many records. If there are more, all traffic counts as exposed to all.
+const MAX_CHANGES: usize = 64;
+
+/// Traffic that waits for other traffic can be ahead or behind by this share of the time since the start.
+const DRIFT: f64 = 0.35;
+
+/// Any transfer can be held up for so many times its own length.
+const DELAY_IN_LENGTHS: u64 = 3;
+
+/// NCCL has at most so many slices of a connection under way, and may then have to wait.
+const SLICES_IN_WINDOW: f32 = 8.0;
+
+/// A QP with fewer packets than this in a round trip can lose all that it has under way.
+const FEW_PACKETS: f32 = 4.0;
+
+/// What the fluid pass has shown of the traffic at the faults.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Exposure {
+    /// One for each change, in order.
+    pub(super) of_changes: Vec<AtChange>,
+    /// The parts that can have messages from or to a host while it is cut off.
+    pub(super) cut_off: BTreeSet<Part>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct AtChange {
+    pub risks: BTreeMap<Part, Risk>,
+    /// The [`Risk::timeouts`] of each sender and receiver, whose later messages would wait too.
+    of_pairs: FxHashMap<(NodeId, NodeId), f32>,
+    /// A bound on the chance that looping packets fill a priority group, from the transfers that the fluid model has
+    /// before or after the stale routes. A window says nothing of those.
+    pub unseen_lock: f32,
+    /// Whether any data can come to a dead end.
+    pub has_detours: bool,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Risk {
+    /// The packets per second that cross the links, and whose loss only a timeout would reveal.
+    pub timeouts: f32,
+    /// The same for earlier messages on its QPs.
+    pub ahead: f32,
+    /// The chance that some of its packets loop until the routes have converged.
+    pub loops: f32,
+    /// Whether the fluid model has it at a dead end while the routes are stale.
+    pub was_held: bool,
+}
+
+/// Fills an [`Exposure`] during the pass.
+pub(crate) struct ExposureMeter<'a> {
+    fabric: &'a Fabric,
+    pub(super) changes: Vec<Change<'a>>,
+    /// See [`outages`].
+    pub(super) outages: FxHashMap<NodeId, Span>,
+    /// By tag, whether its messages start at fixed times.
+    pub(super) is_punctual: Vec<bool>,
+    /// The least that a priority group of a switch holds when it pauses its peer.
+    xoff: f32,
+    pub exposure: Exposure,
+}
+
+/// One or more messages of one QP.
+#[derive(Clone, Copy)]
+struct Passage<'r> {
+    src: NodeId,
+    /// The first message, with the payload of all.
+    message: &'r Message,
+    span: Span,
+    /// How many slices of a collective they are, each of which has a clear-to-send.
+    slices: u64,
+    /// The QP's port and entropy value, if those fix its path.
+    path: Option<(PortId, u16)>,
+}
+
+impl<'a> ExposureMeter<'a> {
+    /// Returns `None` if no link is cut, or if there are too many changes or tags to tell them apart.
+    pub fn of(experiment: &'a Experiment) -> Option<Self> {
+        let (fabric, spans) = (&experiment.fabric, changes::stale_spans(&experiment.fabric));
+        if !fabric.faults.iter().any(changes::cuts_links)
+            || spans.len() > MAX_CHANGES
+            || experiment.tags.len() > MAX_TAGS as usize
+        {
+            return None;
+        }
+        let previous_ends = [None].into_iter().chain(spans.iter().map(|it| Some(it.until)));
+        let changes =
+            spans.iter().zip(previous_ends).map(|(&it, end)| Change::new(it, end, fabric));
+        let changes = Vec::from_iter(changes.filter(|it| !it.ports.is_empty()));
+        let mut is_punctual = vec![!fabric.has_dependencies; experiment.tags.len()];
+        for load in &fabric.loads {
+            let others = match &load.kind {
+                LoadKind::Reads(_) | LoadKind::Background(_) => continue,
+                LoadKind::Writes(it) if matches!(it.starts, WriteStarts::Planned(_)) => continue,
+                LoadKind::Job(job) => &job.tags[..],
+                LoadKind::Collective(_) | LoadKind::Writes(_) => &[],
+            };
+            others.iter().chain([&load.tag]).for_each(|it| is_punctual[it.0 as usize] = false);
+        }
+        let of_changes = changes.iter().map(|_| AtChange::default()).collect();
+        let exposure = Exposure { of_changes, cut_off: BTreeSet::new() };
+        let (outages, xoff) = (outages(fabric), least_xoff(fabric));
+        Some(Self { fabric, changes, outages, is_punctual, xoff, exposure })
+    }
+
+    /// Takes note of the `records` of a `fluid` model. Without that model, the paths of QPs are not known.
+    pub fn add<'r>(
+        &mut self,
+        records: impl IntoIterator<Item = &'r Record>,
+        fluid: Option<&Fluid<'_>>,
+        loads: &Loads<'_>,
+    ) {
+        let fabric = self.fabric;
+        let fluid = fluid.filter(|_| fabric.settings.has_one_path_per_qp());
+        let recovery = time_to_recover(fabric.settings.plain_timers(), fabric);
+        for record in records {
+            let (message, posting, until, slices) = match &record.event {
+                Event::Ended { message, posting: Some(it), .. } => (message, it, record.at, 0),
+                Event::SlicesEnded(it) => (&it.first, &it.posting, it.acked, it.count),
+                _ => continue,
+            };
+            let (src, span) = (record.node, Span { from: posting.start, until });
+            let is_punctual = self.is_punctual.get(message.tag.0 as usize) == Some(&true);
+            let can_meet = |other: Span| {
+                let drift = other.from.elapsed().scaled(if is_punctual { 0.0 } else { DRIFT });
+                distance(span, other) <= drift + span.length() * DELAY_IN_LENGTHS
+            };
+            let mut outages = [src, message.dst].into_iter().filter_map(|it| self.outages.get(&it));
+            if outages.any(|&it| can_meet(Span { until: it.until + recovery, ..it })) {
+                self.exposure.cut_off.insert(Part::of(message, loads));
+            }
+            if fabric.topology.share_domain(src, message.dst) {
+                continue;
+            }
+            for (change, found) in self.changes.iter_mut().zip(&mut self.exposure.of_changes) {
+                let ahead = found.of_pairs.get(&(src, message.dst)).copied();
+                let rto = timers_of(slices, fabric).rto;
+                if let Some(ahead) = ahead.filter(|_| span.from < change.stale.until + rto) {
+                    let part = Part::of(message, loads);
+                    let own = &mut found.risks.entry(part).or_default().ahead;
+                    // The messages of one operation have different QPs.
+                    let is_one = matches!(part.kind, PartKind::Operation { .. });
+                    *own = if is_one { *own + ahead } else { own.max(ahead) };
+                }
+                if !can_meet(change.stale) {
+                    continue;
+                }
+                let sprayed = [(src, message.dst), (message.dst, src)]
+                    .map(|it| change.of_sprayed(it.0, it.1));
+                if sprayed.iter().any(|it| it.share > 0.0) {
+                    // A QP that has timed out may have left its path.
+                    let fluid = fluid.filter(|_| span.length() < rto);
+                    let path = fluid.and_then(|it| it.path_of(src, posting.qp));
+                    let passage = Passage { src, message, span, slices, path };
+                    found.add(
+                        &passage,
+                        Part::of(message, loads),
+                        change,
+                        sprayed,
+                        (fabric, self.xoff),
+                    );
+                }
+            }
+        }
+    }
+}
+
+impl AtChange {
+    /// Adds a `passage` of a `part`, whose two directions would cross the links of the `change` as `sprayed` says.
+    fn add(
+        &mut self,
+        passage: &Passage<'_>,
+        part: Part,
+        change: &Change<'_>,
+        sprayed @ [there, back]: [Crossing; 2],
+        (fabric, xoff): (&Fabric, f32),
+    ) {
+        let (Passage { src, message, span, .. }, settings) = (*passage, &fabric.settings);
+        let known = passage.path.and_then(|it| change.of_qp((src, message.dst), it));
+        let [data, acks] = known.unwrap_or(sprayed);
+        // The fluid model does not keep the paths of clear-to-sends.
+        let clearances = if passage.slices > 0 { back } else { Crossing::default() };
+        let seconds = |it: Duration| it.as_picos() as f32 * 1e-12;
+        let (length, stale) = (span.length().max(fabric.base_rtt), change.stale.length());
+        let packets = message.bytes.0.div_ceil(settings.packet.payload.0).max(1) as f32;
+        let risk = self.risks.entry(part).or_default();
+
+        let paths = fabric.unloaded_paths(src, message.dst);
+        let is_selective = settings.nic.recovery != Recovery::GoBackN;
+        let probes = is_selective
+            && fabric
+                .wait_for_tail_loss_probe(message.priority, paths, paths.base_rtt, 0)
+                .is_some();
+        if change.loses_packets && !probes {
+            // A later packet reveals a loss, unless packets may overtake each other for any time.
+            let has_window = fabric.needs.depends_on_prompt_acks();
+            let is_each_last = (is_selective && !settings.has_one_path_per_qp())
+                || (has_window
+                    && packets * seconds(fabric.base_rtt) < FEW_PACKETS * seconds(length));
+            let tails = 1.0 + passage.slices as f32 / SLICES_IN_WINDOW;
+            let [of_data, of_clearances] =
+                if is_each_last { [packets, passage.slices as f32] } else { [tails; 2] };
+            let last = of_data * data.share
+                + tails * acks.share
+                + of_clearances * clearances.share
+                + tails * if passage.slices > 0 { there.share } else { 0.0 };
+            let within = length.max(distance(span, Span::at(change.stale.from)) * 2);
+            risk.timeouts += last / seconds(within);
+            *self.of_pairs.entry((src, message.dst)).or_default() += last / seconds(within);
+        }
+
+        // The neighbour to which a dead end passes a packet sends it back as often as any other switch does.
+        let away = distance(span, change.stale);
+        let meets = (seconds(length + stale) / seconds(away * 2).max(f32::MIN_POSITIVE)).min(1.0);
+        let returning = data.at_dead_end * there.at_dead_end;
+        let is_sprayed = settings.max_paths_at_once() > 1.0;
+        if !settings.routing.balance.is_per_packet() && !(is_sprayed && probes) {
+            let others = (acks.at_dead_end + clearances.at_dead_end) * back.at_dead_end;
+            risk.loops += meets * (returning + others) * if is_sprayed { packets } else { 1.0 };
+            risk.was_held |= away == Duration::ZERO && data.at_dead_end + acks.at_dead_end > 0.0;
+        }
+        self.has_detours |= returning > 0.0;
+        if away > Duration::ZERO {
+            let rate = fabric.topology.ports(src)[0].cable.rate;
+            let sending =
+                if fabric.needs.depends_on_prompt_acks() { fabric.base_rtt * 2 } else { stale };
+            let bytes = (message.bytes.0 as f32).min(rate.bytes_in(sending) as f32) / xoff;
+            // Chebyshev's inequality holds if the mean of the looping bytes leaves room. Otherwise Markov's does.
+            let room = (1.0 - there.at_dead_end * rate.bytes_in(stale) as f32 / xoff).max(0.0);
+            let lump = if is_sprayed { bytes / packets } else { bytes };
+            let filling = if is_sprayed { bytes } else { bytes.min(1.0) };
+            self.unseen_lock += meets * returning * filling * (lump / (room * room)).min(1.0);
+        }
+    }
+}
+
+fn timers_of(slices: u64, fabric: &Fabric) -> QpTimers {
+    if slices > 0 { fabric.settings.job_timers() } else { fabric.settings.plain_timers() }
+}
+
+/// Returns the time between two spans, which is zero if they overlap.
+fn distance(a: Span, b: Span) -> Duration {
+    a.from.max(b.from) - a.until.min(b.until)
+}
+
+/// Returns how long a QP can need to recover after its host is back. It may have to wait for its pacer, and then for
+/// a timeout.
+pub(super) fn time_to_recover(timers: QpTimers, fabric: &Fabric) -> Duration {
+    let settings = &fabric.settings;
+    settings.routing.reconvergence + timers.rto * 2 + settings.nic.give_up_after.scaled(1.0 / 16.0)
+}
+
+/// Returns the hosts that lose a link, each with the time from its first fault to the end of its last.
+pub(super) fn outages(fabric: &Fabric) -> FxHashMap<NodeId, Span> {
+    let (topology, mut outages) = (&fabric.topology, FxHashMap::<NodeId, Span>::default());
+    for fault in &fabric.faults {
+        let cut = topology.port_ids(fault.node).filter(|&it| fault.cuts(fault.node, it, topology));
+        let ends = cut.flat_map(|it| [fault.node, changes::peer_at((fault.node, it), topology)]);
+        let span = Span { from: fault.from, until: fault.until };
+        for host in ends.filter(|&it| topology.is_host(it)) {
+            outages.entry(host).and_modify(|it| *it = it.joined(span)).or_insert(span);
+        }
+    }
+    outages
+}
+
+/// In a loop, two priority groups of a switch fill together.
+fn least_xoff(fabric: &Fabric) -> f32 {
+    let switches = fabric.topology.nodes().filter(|&it| !fabric.topology.is_host(it));
+    let of_switch = |node| {
+        let (settings, slices) = (fabric.switch_settings(node), fabric.buffer_layout(node));
+        let pool = slices.iter().map(SliceLayout::pool).min().unwrap_or_default().as_f64();
+        let alphas = fabric.topology.ports(node).iter().map(|it| settings.alpha_at(it.cable.rate));
+        let alpha = alphas.fold(f64::MAX, f64::min);
+        settings.xoff.map_or(pool * alpha / (1.0 + 2.0 * alpha), |it| it.as_f64())
+    };
+    switches.map(of_switch).fold(f64::MAX, f64::min).max(1.0) as f32
+}
