@@ -50,6 +50,9 @@ const WARM_UPS_TO_RECOVER: u64 = 3;
 /// At most so many changes of links get windows. Those take at most as much as all the other windows together.
 const MAX_FAULT_WINDOWS: usize = 64;
 
+/// The first of them begins with the run if that takes at most this share of what they may take. It then inherits no error.
+const MAX_SHARE_BEFORE_FAULT: f64 = 0.25;
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct EarlyWindows {
     /// The share of all traffic that they are to have.
@@ -187,6 +190,11 @@ impl EarlyWindows {
         if let Some(fault) = fault.filter(|_| self.share < 1.0 && self.left_for_faults > 0.0) {
             let from = start_for(fault.from);
             let open = self.open.get_or_insert(Open::new(from, Some(OF_A_FAULT.to_owned())));
+            if survey.transmissions() <= MAX_SHARE_BEFORE_FAULT * self.left_for_faults
+                && self.windows.iter().all(|it| it.purpose != OF_A_FAULT)
+            {
+                open.from = Time::ZERO;
+            }
             open.fault_until = open.fault_until.max(self.at_faults.pop().map(|it| it.until));
         }
         while let Some((at, purpose)) =
@@ -247,10 +255,7 @@ impl EarlyWindows {
         };
         let [earliest, latest] =
             [MIN_WARM_UPS, MAX_WARM_UPS].map(|it| open.at_least_from + self.warm_up * it);
-        let is_only_for_fault =
-            open.trigger.as_deref() == Some(OF_A_FAULT) && open.at_least_from == open.from;
-        let usual =
-            if is_only_for_fault { earliest } else { time_with(self.size).clamp(earliest, latest) };
+        let usual = time_with(self.size).clamp(earliest, latest);
         let for_fault = open.fault_until.map(|it| it.min(time_with(self.left_for_faults.max(0.0))));
         usual.max(for_fault.unwrap_or(usual)).next_multiple(survey.step)
     }

@@ -185,14 +185,18 @@ fn own_luck(
     let operations = own.clone().map(|it| it.operations);
     match metric {
         // It touches too few of them to move a percentile.
-        ReadP50 | ReadP99 | WriteP50 | WriteP99 => {
-            (operations.min()? >= MANY_OPERATIONS && ns < 0.01 * of_load(LastDelivery)?).then_some(0.0)
-        }
+        ReadP50 | ReadP99 | WriteP50 | WriteP99 => (operations.min()? >= MANY_OPERATIONS
+            && ns < 0.01 * of_load(LastDelivery)?)
+        .then_some(0.0),
         BusBandwidth | CollectiveTime | IterationTime => {
-            let are_collectives = own.clone().all(|it| matches!(it.kind, LoadKind::Collective { .. }));
-            let spread = of_load(CollectiveTime)? * (of_load(BusBandwidth)? / of_load(BusBandwidthMin)? - 1.0);
-            (are_collectives && operations.min()? >= MANY_COLLECTIVES && ns < of_load(IterationTime)?)
-                .then_some(WORST_LUCK * spread.max(0.0))
+            let are_collectives =
+                own.clone().all(|it| matches!(it.kind, LoadKind::Collective { .. }));
+            let spread = of_load(CollectiveTime)?
+                * (of_load(BusBandwidth)? / of_load(BusBandwidthMin)? - 1.0);
+            (are_collectives
+                && operations.min()? >= MANY_COLLECTIVES
+                && ns < of_load(IterationTime)?)
+            .then_some(WORST_LUCK * spread.max(0.0))
         }
         _ => None,
     }

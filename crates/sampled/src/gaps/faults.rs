@@ -25,6 +25,9 @@ use crate::span::Span;
 /// Each retry of a packet would have to be lost at the very instant of another fault. That is allowed for so often.
 const MAX_LOSSES_IN_A_ROW: u64 = 3;
 
+/// If faults strike more than this share of the paths between two switches, windows do not answer for sprayed packets.
+const MAX_SHARE_STRUCK: f64 = 0.25;
+
 const CUT_OFF: &str = "a fault cuts hosts off, and luck decides how many timeouts that costs";
 
 /// This must follow the other gaps, because traffic that can be any amount late can meet a fault in any phase.
@@ -62,9 +65,9 @@ pub(super) fn find(evidence: &Evidence<'_>, gaps: &mut Gaps) {
         longest_silence(it.rto) >= it.give_up_after.saturating_sub(cut.unwrap_or_default())
     });
     gaps.add_if(
-        may_give_up || (can_lock && !settings.watchdog.is_on()),
+        (may_give_up && outage.is_none()) || (can_lock && !settings.watchdog.is_on()),
         "a fault can stall a QP until it gives up",
-        &[if outage.is_some() { Effect::Drops } else { Effect::Worse }, Effect::Undelivered],
+        &[Effect::Worse, Effect::Undelivered],
     );
     // Only the faults of hosts are followed load by load.
     let has_other_cuts =
@@ -249,15 +252,31 @@ fn uneven_spraying(evidence: &Evidence<'_>, gaps: &mut Gaps) {
         );
         last_end = last_end.max(fault.until);
     }
-    let reason = "packets are sprayed over paths of unequal capacity or delay, which the fluid model merges";
+    let reason =
+        "packets are sprayed over paths of unequal capacity or delay, which the fluid model merges";
     let open = match usage.observed.sprays_unevenly {
         _ if experiment.fabric.settings.max_paths_at_once() <= 1.0 => return,
         true => None,
         false if uneven.is_empty() => return,
+        false if share_of_uplinks_struck(&experiment.fabric) > MAX_SHARE_STRUCK => None,
         false => windows::disagreeing_during(&uneven, evidence),
     };
     match open {
         Some(tags) => gaps.add_for(Gap::new(reason, ANY_SPEED), names_delayed_by(tags, experiment)),
         None => gaps.add_if(true, reason, ANY_SPEED),
     }
+}
+
+/// Returns the sum of the two largest shares of a switch's uplinks that faults of links ever strike.
+fn share_of_uplinks_struck(Fabric { topology, faults, .. }: &Fabric) -> f64 {
+    let of_links = || faults.iter().filter_map(|it| Some((it, it.kind.links()?.0)));
+    let ends = of_links().flat_map(|(fault, peer)| [fault.node, peer]).unique();
+    let share = |node| {
+        let is_up =
+            |&port: &_| topology.tier(peer_at((node, port), topology)) >= topology.tier(node);
+        let uplinks = Vec::from_iter(topology.port_ids(node).filter(is_up));
+        let is_struck = |&&port: &&_| of_links().any(|it| it.0.strikes(node, port, topology));
+        uplinks.iter().filter(is_struck).count() as f64 / uplinks.len().max(1) as f64
+    };
+    ends.map(share).k_largest_by(2, f64::total_cmp).sum()
 }

@@ -69,7 +69,10 @@ pub(crate) fn find(evidence: &Evidence<'_>) -> Estimation {
     settings::find(experiment, usage, &mut gaps);
     resolution::find(&experiment.fabric, usage, &mut gaps);
     windows::find(evidence, &mut gaps);
+    // A figure is given the first reason that moves it, and a fault is the likeliest cause of what windows have shown.
+    let others = gaps.0.len();
     faults::find(evidence, &mut gaps);
+    gaps.0.rotate_left(others);
     gaps.add_if(
         experiment.fabric.settings.until.is_some_and(|it| may_last(it, usage, &gaps)),
         "packets may not have finished at the time in `until`",
@@ -106,7 +109,12 @@ impl Gaps {
 
     /// Adds a `gap` that affects only these `tags`, if there are any.
     fn add_for(&mut self, gap: Gap, tags: Vec<String>) {
-        if !tags.is_empty() {
+        let is_alike = |it: &&mut Gap| {
+            !it.tags.is_empty() && (&it.reason, &it.effects) == (&gap.reason, &gap.effects)
+        };
+        if let Some(alike) = self.0.iter_mut().find(is_alike) {
+            alike.tags.extend(tags);
+        } else if !tags.is_empty() {
             self.0.push(Gap { tags, ..gap });
         }
     }
