@@ -145,7 +145,7 @@ impl<'a> Routing<'a> {
     /// Returns the egress ports of a packet, and the port at which it arrives.
     ///
     /// A switch that knows no way to the receiver uses its healthy table, which works again once a link has returned.
-    /// A switch that is a dead end passes packets to its other neighbours, so those that switches spray find a way at once.
+    /// A switch that is a dead end passes packets to its other neighbours, so sprayed ones find a way at once.
     /// So do others, unless that neighbour sends them back.
     fn follow(
         &self,
@@ -153,7 +153,7 @@ impl<'a> Routing<'a> {
         is_data: bool,
         choose: Chooser<'_>,
     ) -> Option<(fabric_model::ecmp::Hops, PortId)> {
-        let is_sprayed = self.healthy.fabric().settings.routing.balance.is_per_packet();
+        let is_sprayed = self.healthy.fabric().settings.max_paths_at_once() > 1.0;
         let mut tracers = self.installed.iter().chain([&self.healthy]);
         tracers.find_map(|it| self.follow_tables(it, address, is_data, choose)).or_else(|| {
             let converged = self.converged.as_ref()?;

@@ -237,11 +237,16 @@ impl AtChange {
         let meets = (seconds(length + stale) / seconds(away * 2).max(f32::MIN_POSITIVE)).min(1.0);
         let returning = data.at_dead_end * there.at_dead_end;
         let is_sprayed = settings.max_paths_at_once() > 1.0;
-        if !settings.routing.balance.is_per_packet() && !(is_sprayed && probes) {
+        if !settings.routing.balance.is_per_packet() {
             let others = (acks.at_dead_end + clearances.at_dead_end) * back.at_dead_end;
-            risk.loops += meets * (returning + others) * if is_sprayed { packets } else { 1.0 };
-            risk.was_held |= away == Duration::ZERO && data.at_dead_end + acks.at_dead_end > 0.0;
+            // A QP that probes sends a looping packet again, and most likely on another path.
+            let paths = if is_sprayed && !probes { packets } else { 1.0 };
+            risk.loops += meets * (returning + others) * paths;
         }
+        let waits_for_routes =
+            away == Duration::ZERO && span.until >= change.stale.from + stale.scaled(0.5);
+        risk.was_held |=
+            waits_for_routes && !is_sprayed && data.at_dead_end + acks.at_dead_end > 0.0;
         self.has_detours |= returning > 0.0;
         if away > Duration::ZERO {
             let rate = fabric.topology.ports(src)[0].cable.rate;
