@@ -386,7 +386,14 @@ impl Fabric {
     /// Returns how many bytes of its QP's stream a full packet takes.
     #[inline(always)]
     pub(crate) fn full_span(&self) -> Bytes {
-        self.settings.packet.payload + self.stream_overhead()
+        // Neither term can exceed 64 KiB.
+        Bytes(self.settings.packet.payload.0 + self.stream_overhead.0)
+    }
+
+    /// Returns the size of a full data frame.
+    #[inline(always)]
+    pub(crate) fn full_frame(&self) -> Bytes {
+        Bytes(self.settings.packet.payload.0 + self.data_header.0)
     }
 
     /// Returns how many bytes of its QP's stream a message of this size takes. An empty message

@@ -85,44 +85,22 @@ impl Host {
         if depth == CheckDepth::Full { self.runner.check_invariants(fabric, id) } else { Ok(()) }
     }
 
-    /// See [`crate::Node::prefetch`].
-    #[inline(always)]
-    pub fn prefetch(&self, step: usize, until: Time) {
-        self.nic.prefetch(step, until);
-        if (step == 1 || step == 3) && self.nic.is_slow_path_due(until) {
-            self.prefetch_slow_path(step / 2);
-        }
-    }
-
-    /// Follows the pointers that [`Device::prefetch_for_packet`] has loaded for these `packets` in `step` 0,
-    /// and those that step 0 has loaded in step 1.
-    #[inline(always)]
-    pub fn prefetch_further<'a>(&self, step: usize, packets: impl Iterator<Item = &'a Packet>) {
-        if step > 0 && !self.nic.has_options() {
-            return;
-        }
-        for packet in packets {
-            self.nic.prefetch_options(packet, step);
-            if step == 0 && packet.ends_message {
-                self.prefetch_completion(packet);
-            }
-        }
-    }
-
+    /// Prefetches what few packets touch. `step` 1 follows the pointers that step 0 has loaded.
     #[inline(never)]
-    fn prefetch_slow_path(&self, step: usize) {
+    pub fn prefetch_slow_path(&self, step: usize) {
         if step == 0 {
             self.nic.prefetch_slow_path();
         }
         self.runner.prefetch(step);
     }
 
-    /// Prefetches what the end of a message needs, if `packet` is its last or the reply to that.
-    /// Step 0 of [`Self::prefetch_slow_path`] must have come some time before.
-    #[inline(never)]
-    fn prefetch_completion(&self, packet: &Packet) {
-        self.nic.prefetch_completion(packet);
-        self.prefetch_slow_path(1);
+    /// Passes on the completions that a packet has caused, and starts what the NIC may now send.
+    #[inline(always)]
+    pub fn end_event(&mut self, cx: &mut Context<'_>) {
+        if self.nic.has_completions() {
+            self.settle(cx);
+        }
+        self.nic.schedule_tx(cx);
     }
 
     /// Does what is due among the things that few packets affect. The order decides ties, so changing
@@ -191,23 +169,12 @@ impl Device for Host {
         packet: Box<Packet>,
         cx: &mut Context<'_>,
     ) -> Timers {
-        if self.nic.receive_packet(port, packet, cx) == Timers::Unchanged {
-            return Timers::Unchanged;
-        }
-        if self.nic.has_completions() {
-            self.settle(cx);
-        }
-        self.nic.schedule_tx(cx);
+        self.nic.receive_packet(port, packet, cx);
+        self.end_event(cx);
         Timers::MayHaveChanged
     }
 
-    #[inline(always)]
-    fn prefetch_for_packet(&self, packet: &Packet) {
-        self.nic.prefetch_for_packet(packet);
-        if packet.ends_message {
-            self.prefetch_slow_path(0);
-        }
-    }
+    fn prefetch_for_packet(&self, _: &Packet) {}
 
     #[inline(always)]
     fn next_timer(&self) -> Time {

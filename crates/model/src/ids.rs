@@ -246,7 +246,9 @@ impl fmt::Debug for PrioritySet {
 }
 
 /// Identifies a queue pair (QP) among those of the host that sends on it, counting from 0.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct QpId(pub u32);
 
 impl QpId {

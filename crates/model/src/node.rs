@@ -7,6 +7,8 @@ mod idle;
 
 use serde::{Deserialize, Serialize};
 
+pub use host_loop::ComingRun;
+
 use crate::context::{Context, Outbox};
 use crate::device::{Device, ProgressCounters};
 use crate::fabric::Fabric;
@@ -45,9 +47,6 @@ enum AnyDevice {
 }
 
 impl Node {
-    /// The number of steps that [`Self::prefetch`] has.
-    pub const PREFETCH_STEPS: usize = 6;
-
     /// Creates node `id` as it is at the start of a run. A switch ignores `workload`.
     pub fn new(fabric: &Fabric, id: NodeId, workload: Workload) -> Self {
         let device = if fabric.topology.is_host(id) {
@@ -167,16 +166,6 @@ impl Node {
             AnyDevice::Host(host) => host.next_timer(),
             AnyDevice::Switch(switch) => switch.next_event(),
             AnyDevice::Idle => Time::NEVER,
-        }
-    }
-
-    /// Starts loading a host's state into the CPU cache, some time before it runs `until` this time. That state
-    /// is behind several levels of pointers, so each `step`, counted from 0, follows the pointers
-    /// that the previous step loaded. This affects only speed, and does nothing for a switch.
-    #[inline(always)]
-    pub fn prefetch(&self, step: usize, until: Time) {
-        if let AnyDevice::Host(host) = &self.device {
-            host.prefetch(step, until);
         }
     }
 

@@ -65,6 +65,8 @@ pub(crate) struct Packet {
     pub ack_request: bool,
     /// In an ACK, how many packets it covers besides the one that caused it.
     pub coalesced: u16,
+    /// In an ACK, the packets that wait beyond a gap. See `nic/selective_ack.rs`.
+    pub early: EarlyPackets,
     /// Whether the packet is known not to be [`Urgent`], so that a switch need not read its extension.
     /// A reply inherits this. It is only a hint, so it is not serialised.
     #[serde(skip)]
@@ -78,6 +80,10 @@ pub(crate) struct Packet {
     pub telemetry: Option<Box<Telemetry>>,
     pub ext: Option<Box<PacketExt>>,
 }
+
+/// How many full packets lie between an ACK's offset and each of the packets that it reports selectively, or
+/// zero for none. The first is the packet that caused the ACK.
+pub(crate) type EarlyPackets = [u16; 4];
 
 /// The type of a packet.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,11 +124,8 @@ pub(crate) struct PacketExt {
     /// If the sender has abandoned messages, the offset at which the stream continues after them.
     /// The receiver skips ahead to it.
     pub skip_to: Bytes,
-    /// A selective acknowledgement: the offset of the packet that this ACK answers, if that packet
-    /// arrived out of order and the receiver kept it.
+    /// The offsets of a selective acknowledgement that does not fit in [`Packet::early`].
     pub early: Option<Bytes>,
-    /// In a coalesced ACK, the offsets of the other packets that have arrived out of order since
-    /// the last ACK.
     pub also_early: Vec<Bytes>,
     /// The packet's original priority, if the watchdog has moved it to the escape class.
     pub escaped_from: Option<Priority>,
@@ -343,7 +346,12 @@ impl Packet {
     /// Returns the time since this packet's [`Self::stamp`], in whole nanoseconds.
     #[inline(always)]
     pub(crate) fn age(&self, now: Time) -> Duration {
-        Duration::from_nanos((now.as_nanos() as u32).wrapping_sub(self.stamp).into())
+        Duration::from_nanos(self.age_in_nanos(now).into())
+    }
+
+    #[inline(always)]
+    pub(crate) fn age_in_nanos(&self, now: Time) -> u32 {
+        (now.as_nanos() as u32).wrapping_sub(self.stamp)
     }
 
     /// Returns whether this packet is [`Urgent`].

@@ -17,14 +17,19 @@ const PREFETCH_DEPTH: usize = 4;
 pub(crate) struct PacketPool(Vec<Box<Packet>>);
 
 impl PacketPool {
-    #[inline(always)]
     pub fn recycle(&mut self, mut packet: Box<Packet>) {
-        if packet.ext.is_some() {
-            std::hint::cold_path();
-            packet.ext = None;
-        }
+        packet.ext = None;
+        self.recycle_plain(packet);
+    }
+
+    /// Does as [`Self::recycle`], for a packet that has no extension.
+    #[inline(always)]
+    pub fn recycle_plain(&mut self, packet: Box<Packet>) {
+        debug_assert!(packet.ext.is_none());
         if self.0.len() < MAX_FREE_PACKETS {
             self.0.push(packet);
+        } else {
+            std::hint::cold_path();
         }
     }
 
@@ -34,6 +39,7 @@ impl PacketPool {
     pub fn allocate(&mut self, packet: Packet, carries_telemetry: bool) -> Box<Packet> {
         let fits = |spare: &mut Box<Packet>| spare.telemetry.is_some() == carries_telemetry;
         let Some(mut spare) = self.0.pop_if(fits) else {
+            std::hint::cold_path();
             return self.allocate_anew(Box::new(packet), carries_telemetry);
         };
         if let Some(coming) = self.0.get(self.0.len().wrapping_sub(PREFETCH_DEPTH)) {

@@ -65,6 +65,7 @@ impl<'a> SwitchTester<'a> {
             is_marked: false,
             ack_request: true,
             coalesced: 0,
+            early: [0; 4],
             is_routine: false,
             ends_message: false,
             telemetry: None,

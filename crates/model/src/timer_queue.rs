@@ -61,61 +61,95 @@ const TOP_TIMERS: usize = 15;
 
 /// A [`TimerQueue`] for the timers that packets set, each of which names only a QP.
 ///
-/// A timer is kept as one integer, with its time above its id. The heap then compares timers without
-/// branches, which the CPU could not predict.
+/// The earliest timer is kept apart, so a host that paces one QP never touches the heap. A timer there is one
+/// integer, with its time above its id. The heap then compares timers without branches, which the CPU could not
+/// predict.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(C)]
 pub(crate) struct QpTimerQueue {
+    /// It is [`Time::NEVER`] if there is no timer.
     next_time: Time,
-    items: BinaryHeap<Reverse<u128>>,
+    next_id: QpId,
+    later: BinaryHeap<Reverse<u128>>,
 }
 
 impl Default for QpTimerQueue {
     fn default() -> Self {
-        Self { next_time: Time::NEVER, items: BinaryHeap::new() }
+        Self { next_time: Time::NEVER, next_id: QpId(0), later: BinaryHeap::new() }
     }
 }
 
+#[inline(always)]
+fn pack(at: Time, id: QpId) -> u128 {
+    u128::from(at.elapsed().as_picos()) << u64::BITS | u128::from(id.0)
+}
+
+#[inline(always)]
+fn unpack(timer: u128) -> (Time, QpId) {
+    (Time::ZERO + Duration::from_picos((timer >> u64::BITS) as u64), QpId(timer as u32))
+}
+
 impl QpTimerQueue {
+    /// Sets a timer for a QP. A later timer of that QP is then out of date, and may be dropped.
     #[inline(always)]
     pub fn add(&mut self, at: Time, id: QpId) {
-        self.next_time = self.next_time.min(at);
-        let time = u128::from(at.elapsed().as_picos());
-        self.items.push(Reverse(time << u64::BITS | u128::from(id.0)));
+        if self.next_time == Time::NEVER || (self.next_id == id && at <= self.next_time) {
+            (self.next_time, self.next_id) = (at, id);
+        } else if at != Time::NEVER {
+            self.add_another(pack(at, id));
+        }
     }
 
+    #[inline(never)]
+    fn add_another(&mut self, timer: u128) {
+        let next = pack(self.next_time, self.next_id);
+        (self.next_time, self.next_id) = unpack(timer.min(next));
+        self.later.push(Reverse(timer.max(next)));
+    }
+
+    #[inline(always)]
     pub fn next_time(&self) -> Time {
         self.next_time
     }
 
-    /// Iterates over the ids of the pending timers. The earliest comes first, and the rest in no
-    /// particular order.
-    pub fn iter(&self) -> impl Iterator<Item = QpId> {
-        self.items.iter().map(|&Reverse(timer)| QpId(timer as u32))
-    }
-
-    /// See [`TimerQueue::is_consistent`].
-    pub fn is_consistent(&self) -> bool {
-        self.next_time == self.earliest()
-    }
-
-    /// Returns the ids of those timers near the top of the heap that expire before `until`.
+    /// Returns the QP of the earliest timer. If there is none, it may be any.
     #[inline(always)]
-    pub fn some_before(&self, until: Time) -> impl Iterator<Item = QpId> {
-        let end = u128::from(until.elapsed().as_picos()) << u64::BITS;
-        let top = if self.next_time < until { self.top() } else { &[] };
-        top.iter().filter(move |timer| timer.0 < end).map(|timer| QpId(timer.0 as u32))
+    pub fn next_id(&self) -> QpId {
+        self.next_id
+    }
+
+    /// Iterates over the ids of the pending timers, in no particular order.
+    pub fn iter(&self) -> impl Iterator<Item = QpId> {
+        let next = (self.next_time != Time::NEVER).then_some(self.next_id);
+        next.into_iter().chain(self.later.iter().map(|timer| unpack(timer.0).1))
+    }
+
+    /// Returns whether the timer that is kept apart is the earliest.
+    pub fn is_consistent(&self) -> bool {
+        self.later.peek().is_none_or(|timer| self.next_time <= unpack(timer.0).0)
+    }
+
+    /// Calls `visit` with the ids of those timers near the top of the heap that expire before `until`.
+    #[inline(always)]
+    pub fn some_before(&self, until: Time, mut visit: impl FnMut(QpId)) {
+        if self.next_time < until {
+            visit(self.next_id);
+            for timer in self.top() {
+                let (at, id) = unpack(timer.0);
+                visit(std::hint::select_unpredictable(at < until, id, self.next_id));
+            }
+        }
     }
 
     #[inline(always)]
     fn top(&self) -> &[Reverse<u128>] {
-        &self.items.as_slice()[..self.items.len().min(TOP_TIMERS)]
+        &self.later.as_slice()[..self.later.len().min(TOP_TIMERS)]
     }
 
     /// Prefetches the earliest timers into the CPU's cache, if there are any.
     #[inline(always)]
     pub fn prefetch(&self) {
-        if !self.items.is_empty() {
+        if !self.later.is_empty() {
             crate::prefetch(self.top());
         }
     }
@@ -123,17 +157,42 @@ impl QpTimerQueue {
     /// Removes and returns the earliest timer, if it has expired by `now`.
     #[inline(always)]
     pub fn take_due(&mut self, now: Time) -> Option<QpId> {
-        if self.next_time > now {
+        if self.next_time > now || self.next_time == Time::NEVER {
             return None;
         }
-        let Reverse(timer) = self.items.pop()?;
-        self.next_time = self.earliest();
-        Some(QpId(timer as u32))
+        let id = self.next_id;
+        (self.next_time, self.next_id) =
+            self.later.pop().map_or((Time::NEVER, id), |it| unpack(it.0));
+        Some(id)
     }
+}
 
-    #[inline(always)]
-    fn earliest(&self) -> Time {
-        let picos = self.items.peek().map(|&Reverse(timer)| (timer >> u64::BITS) as u64);
-        picos.map_or(Time::NEVER, |picos| Time::ZERO + Duration::from_picos(picos))
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn the_earliest_timer_of_each_qp_fires_in_order_of_time_and_id(
+            steps in prop::collection::vec((0..6u32, 0..30u64), 0..100),
+        ) {
+            let (mut queue, mut earliest) = (QpTimerQueue::default(), BTreeMap::new());
+            for (id, picos) in steps {
+                let (id, at) = (QpId(id), Time::ZERO + Duration::from_picos(picos));
+                if earliest.get(&id).is_none_or(|&other| at < other) {
+                    earliest.insert(id, at);
+                    queue.add(at, id);
+                }
+                prop_assert!(queue.is_consistent());
+            }
+            let mut expected = Vec::from_iter(earliest.iter().map(|(&id, &at)| (at, id)));
+            expected.sort();
+            let fired = std::iter::from_fn(|| Some((queue.next_time(), queue.take_due(Time::NEVER)?)));
+            prop_assert_eq!(Vec::from_iter(fired.filter(|(at, id)| earliest[id] == *at)), expected);
+        }
     }
 }

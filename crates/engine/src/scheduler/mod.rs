@@ -49,6 +49,7 @@ pub(crate) struct Scheduler<'a> {
     /// See [`layout::domains`].
     domains: Vec<Range<u32>>,
     sorter: Sorter,
+    forecasts: Box<prefetch::Forecasts>,
     /// Holds the inboxes, and receives all that the nodes send and record.
     outbox: Outbox,
     /// The numbers of the inboxes that collect the packets for each partition.
@@ -148,6 +149,7 @@ impl<'a> Scheduler<'a> {
             edge_groups,
             domains: layout::domains(fabric, &ids[..first_of(HOST_LP + 1)]),
             sorter: Sorter::default(),
+            forecasts: Box::default(),
             outbox,
             exported_arrivals: vec![Vec::new(); export_inboxes.len()],
             export_inboxes,

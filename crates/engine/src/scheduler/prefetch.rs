@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use fabric_model::inboxes::InboxEntry;
 use fabric_model::units::Time;
-use fabric_model::{Node, prefetch};
+use fabric_model::{ComingRun, Forecast, Node, prefetch};
 
 use super::{NodeSlot, Scheduler};
 
@@ -17,6 +17,9 @@ const USUAL_ENTRIES: usize = 64;
 /// The prefetching of a host begins this many hosts before it runs.
 pub(super) const HOSTS_AHEAD: usize = Node::PREFETCH_STEPS + 1;
 
+/// The forecast of each host that is being prefetched, by its position among the due ones.
+pub(super) type Forecasts = [Forecast; 8];
+
 impl Scheduler<'_> {
     /// Begins to prefetch the host at the position `newest` of those that are `due`, and goes on with
     /// the ones before it. They will run through this `window`. It also sorts their inboxes, because
@@ -26,19 +29,15 @@ impl Scheduler<'_> {
     /// prefetching is therefore pipelined: the sooner a host runs, the deeper the level of its
     /// state that is requested.
     #[inline(always)]
-    pub(super) fn prefetch_hosts(
-        &mut self,
-        due: &[usize],
-        newest: usize,
-        window @ (_, end): (Time, Time),
-    ) {
+    pub(super) fn prefetch_hosts(&mut self, due: &[usize], newest: usize, window: (Time, Time)) {
         let host = |age: usize| due.get(newest.wrapping_sub(age)).copied();
         if let Some(index) = host(2) {
             self.sorter.sort(&mut self.outbox.inboxes[index].entries, window);
         }
-        self.prefetch_packets(host(2), 0, window);
-        self.prefetch_packets(host(4), 1, window);
         if self.is_cached {
+            if let Some(index) = host(2) {
+                self.first_entries(index).iter().for_each(InboxEntry::prefetch);
+            }
             return;
         }
         if let Some(index) = host(0) {
@@ -46,35 +45,32 @@ impl Scheduler<'_> {
             prefetch(self.first_entries(index));
         }
         // The steps are written out, because the compiler does not unroll a loop over them.
-        const { assert!(Node::PREFETCH_STEPS == 6 && Node::PACKET_STEPS == 4) };
-        self.prefetch_host(host(1), 0, end);
-        self.prefetch_host(host(2), 1, end);
-        self.prefetch_host(host(3), 2, end);
-        self.prefetch_host(host(4), 3, end);
-        self.prefetch_host(host(5), 4, end);
-        self.prefetch_host(host(6), 5, end);
-        self.prefetch_packets(host(5), 2, window);
-        self.prefetch_packets(host(6), 3, window);
+        const { assert!(Node::PREFETCH_STEPS == 6) };
+        self.prefetch_host::<0>(due, newest, window);
+        self.prefetch_host::<1>(due, newest, window);
+        self.prefetch_host::<2>(due, newest, window);
+        self.prefetch_host::<3>(due, newest, window);
+        self.prefetch_host::<4>(due, newest, window);
+        self.prefetch_host::<5>(due, newest, window);
     }
 
     #[inline(always)]
-    fn prefetch_packets(&self, index: Option<usize>, step: usize, window: (Time, Time)) {
-        if let Some(index) = index
-            && let inbox @ [_, ..] = &self.outbox.inboxes[index].entries[..]
-        {
-            self.slots[index].node.prefetch_for_packets(step, inbox, window);
-        }
-    }
-
-    #[inline(always)]
-    fn prefetch_host(&self, index: Option<usize>, step: usize, end: Time) {
-        if let Some(index) = index {
+    fn prefetch_host<const STEP: usize>(
+        &mut self,
+        due: &[usize],
+        newest: usize,
+        window: (Time, Time),
+    ) {
+        let position = newest.wrapping_sub(STEP + 1);
+        if let Some(&index) = due.get(position) {
             let NodeSlot { node, heap, .. } = &self.slots[index];
             if !heap.is_empty() {
-                heap.prefetch(step);
+                heap.prefetch(STEP);
             }
-            // An arrival that is no packet needs all that any timer could.
-            node.prefetch(step, if heap.is_empty() { end } else { Time::NEVER });
+            let inbox = &self.outbox.inboxes[index].entries;
+            let run = ComingRun { inbox, window, has_other_arrivals: !heap.is_empty() };
+            let forecasts = &mut *self.forecasts;
+            node.prefetch(STEP, run, &mut forecasts[position % forecasts.len()], self.fabric);
         }
     }
 

@@ -236,6 +236,7 @@ pub(super) fn control_packet(
         is_marked: false,
         ack_request: false,
         coalesced: 0,
+        early: [0; 4],
         is_routine: false,
         ends_message: false,
         telemetry: None,

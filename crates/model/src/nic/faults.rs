@@ -81,7 +81,7 @@ impl Nic {
         }
         for tx_port in &mut self.tx_ports {
             tx_port.link.lose_pipeline();
-            tx_port.silences = Default::default();
+            tx_port.edit_silences(std::mem::take);
         }
         self.delayed_replies.clear();
         self.grant_scheduler = GrantScheduler::new(cx.fabric, cx.node).map(Box::new);

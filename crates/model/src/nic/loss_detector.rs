@@ -28,11 +28,14 @@ const MAX_PROBE_BACKOFF: f64 = 65_536.0;
 
 /// The RACK state of one QP.
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[repr(C)]
 pub(super) struct LossDetector {
-    /// False if the QP's data and ACKs are lossless, none of its links corrupts packets and no reorder window
-    /// is set. A missing packet is then far more likely to be held by a pause than to be lost.
-    expects_loss: bool,
-    base_rtt: Duration,
+    /// How far a packet may fall behind a later one before it counts as lost.
+    window: Duration,
+    /// How long after `last_activity_at` a tail loss probe is due.
+    probe_wait: Duration,
+    /// When the QP last sent a packet or received an ACK.
+    last_activity_at: Time,
     /// The send time of the most recently sent packet that has been acknowledged (RACK's
     /// `xmit_ts`).
     newest_sent_at: Time,
@@ -43,13 +46,14 @@ pub(super) struct LossDetector {
     /// When the current round trip began. It ends with the ACK of a packet sent at this time or
     /// later.
     round_started_at: Time,
-    /// When the QP last sent a packet or received an ACK.
-    last_activity_at: Time,
+    base_rtt: Duration,
     /// How many tail loss probes have been sent since the last ACK.
     unanswered_probes: u32,
-    /// When the scheme was last told of a loss. Losses of packets sent before this belong to the
-    /// same congestion event, and are not reported again.
-    reported_until: Time,
+    /// False if the QP's data and ACKs are lossless, none of its links corrupts packets and no reorder window
+    /// is set. A missing packet is then far more likely to be held by a pause than to be lost.
+    expects_loss: bool,
+    /// Whether `window` follows `reordering`.
+    has_adaptive_window: bool,
 }
 
 impl Fabric {
@@ -62,21 +66,30 @@ impl Fabric {
         rtt: Duration,
         unanswered: u32,
     ) -> Option<Duration> {
-        let fresh = LossDetector::new(priority, paths, self);
-        let detector = LossDetector { newest_rtt: rtt, unanswered_probes: unanswered, ..fresh };
-        let at = detector.probe_at(detector.reorder_window(self)?);
+        let fresh = LossDetector::new(priority, paths, self)?;
+        let mut detector = LossDetector { newest_rtt: rtt, unanswered_probes: unanswered, ..fresh };
+        detector.renew_waits();
+        let at = detector.probe_at();
         (at != Time::NEVER).then(|| at.elapsed())
     }
 }
 
 impl LossDetector {
-    pub fn new(priority: Priority, paths: UnloadedPaths, fabric: &Fabric) -> Self {
+    /// Returns `None` if the QP needs no detector. PFC can delay one path for any time, so if packets take
+    /// different paths and no loss is expected, reordering is never treated as loss.
+    pub fn new(priority: Priority, paths: UnloadedPaths, fabric: &Fabric) -> Option<Self> {
         let nic = &fabric.settings.nic;
         let lossless = fabric.settings.priorities.lossless;
         let is_lossless =
             lossless.contains(priority) && lossless.contains(nic.ack_priority.unwrap_or(priority));
-        Self {
-            expects_loss: !is_lossless || paths.has_link_loss || nic.reorder_window.is_some(),
+        let expects_loss = !is_lossless || paths.has_link_loss || nic.reorder_window.is_some();
+        let fixed_window =
+            nic.reorder_window.or(fabric.settings.has_one_path_per_qp().then_some(Duration::ZERO));
+        let mut detector = Self {
+            window: fixed_window.unwrap_or_default(),
+            probe_wait: Duration::from_picos(u64::MAX),
+            expects_loss,
+            has_adaptive_window: fixed_window.is_none(),
             base_rtt: paths.base_rtt,
             newest_sent_at: Time::ZERO,
             newest_rtt: Duration::ZERO,
@@ -84,11 +97,12 @@ impl LossDetector {
             round_started_at: Time::ZERO,
             last_activity_at: Time::ZERO,
             unanswered_probes: 0,
-            reported_until: Time::ZERO,
-        }
+        };
+        detector.renew_waits();
+        (expects_loss || fixed_window.is_some()).then_some(detector)
     }
 
-    /// Returns whether the detector finds losses at all, if the QP's packets take different paths.
+    /// Returns whether a silence or a gap is likely to mean a loss.
     pub fn expects_loss(&self) -> bool {
         self.expects_loss
     }
@@ -99,6 +113,7 @@ impl LossDetector {
 
     /// Notes an ACK for a packet that was sent `rtt` ago. Packets carry their send time in whole
     /// nanoseconds, so `rtt` is a whole number of nanoseconds too.
+    #[inline(always)]
     pub fn on_ack(&mut self, now: Time, rtt: Duration) {
         self.last_activity_at = now;
         self.unanswered_probes = 0;
@@ -114,72 +129,60 @@ impl LossDetector {
         } else {
             self.reordering = self.reordering.max(rtt - self.newest_rtt);
         }
+        self.renew_waits();
     }
 
     /// Notes the NACK of a trimmed packet, which shows that the path still answers.
     pub fn on_nack(&mut self, now: Time) {
         self.last_activity_at = now;
         self.unanswered_probes = 0;
-    }
-
-    /// Notes that the packet sent at `sent_at` is lost, and returns whether to tell the scheme. A
-    /// scheme is told of at most one loss in each round trip, as it is under go-back-N.
-    pub fn on_loss(&mut self, sent_at: Time, now: Time) -> bool {
-        let starts_round = sent_at >= self.reported_until;
-        if starts_round {
-            self.reported_until = now;
-        }
-        starts_round
+        self.renew_waits();
     }
 
     pub fn on_probe(&mut self) {
         self.unanswered_probes += 1;
+        self.renew_waits();
     }
 
     /// Returns when an unacknowledged packet that was sent at `sent_at` will count as lost, unless
     /// an ACK changes the picture first. That is never, if no later packet has been acknowledged.
-    /// `window` is the [`Self::reorder_window`].
     #[inline(always)]
-    pub fn lost_at(&self, sent_at: Time, window: Duration, fabric: &Fabric) -> Time {
+    pub fn lost_at(&self, sent_at: Time, fabric: &Fabric) -> Time {
         // If ACKs are coalesced, a packet that was overtaken may have arrived since without
         // causing an ACK. Only an ACK that left after the reorder window shows that it has not.
-        let may_have_arrived = fabric.ack_interval > 1 && self.newest_sent_at < sent_at + window;
-        let is_overtaken = !may_have_arrived && sent_at < self.newest_sent_at;
-        if is_overtaken { sent_at + self.newest_rtt + window } else { Time::NEVER }
+        let window_ends = sent_at + self.window;
+        let may_have_arrived = (fabric.ack_interval > 1) & (self.newest_sent_at < window_ends);
+        let is_overtaken = !may_have_arrived & (sent_at < self.newest_sent_at);
+        if is_overtaken { window_ends + self.newest_rtt } else { Time::NEVER }
     }
 
     /// Returns when to send a tail loss probe. If the last packets of a burst are lost, no later
     /// ACK reveals it. After a silence the sender therefore resends one packet, whose ACK will do
-    /// so. `window` is the [`Self::reorder_window`].
+    /// so.
     #[inline(always)]
-    pub fn probe_at(&self, window: Duration) -> Time {
-        if !self.expects_loss {
-            return Time::NEVER;
+    pub fn probe_at(&self) -> Time {
+        self.last_activity_at + self.probe_wait
+    }
+
+    /// Works out `window` and `probe_wait`, which every packet reads, after a change to what they follow from.
+    #[inline(always)]
+    fn renew_waits(&mut self) {
+        if self.has_adaptive_window {
+            self.window = self.base_rtt.max(self.reordering * 2);
         }
-        let probe_timeout = self.newest_rtt.max(self.base_rtt) * 2 + window;
-        let wait = if self.unanswered_probes <= PROBE_DOUBLINGS {
-            probe_timeout * (1 << self.unanswered_probes)
-        } else {
-            self.wait_after_doublings(probe_timeout)
-        };
-        self.last_activity_at + wait
+        if self.expects_loss {
+            let probe_timeout = self.newest_rtt.max(self.base_rtt) * 2 + self.window;
+            self.probe_wait = if self.unanswered_probes <= PROBE_DOUBLINGS {
+                probe_timeout * (1 << self.unanswered_probes)
+            } else {
+                self.wait_after_doublings(probe_timeout)
+            };
+        }
     }
 
     #[cold]
     fn wait_after_doublings(&self, probe_timeout: Duration) -> Duration {
         let growth = libm::pow(PROBE_BACKOFF, f64::from(self.unanswered_probes - PROBE_DOUBLINGS));
         probe_timeout.scaled((f64::from(1 << PROBE_DOUBLINGS) * growth).min(MAX_PROBE_BACKOFF))
-    }
-
-    /// Returns how far a packet may fall behind a later one before it counts as lost, or `None` for
-    /// no limit. PFC can delay one path for any time, so if packets take different paths and no
-    /// loss is expected, reordering is never treated as loss.
-    #[inline(always)]
-    pub fn reorder_window(&self, fabric: &Fabric) -> Option<Duration> {
-        fabric.settings.nic.reorder_window.or(if fabric.settings.has_one_path_per_qp() {
-            Some(Duration::ZERO)
-        } else {
-            self.expects_loss.then(|| self.base_rtt.max(self.reordering * 2))
-        })
     }
 }

@@ -4,12 +4,13 @@
 //! the QP's `rate_limiter` allows, the QP waits for its turn at a `tx_port`, and then sends one
 //! packet. At the other host the packet follows the `rx_path` to the `receiver`, which answers with
 //! an ACK, a NAK or a CNP. When the last ACK is back, the message goes to the `completion_queue`,
-//! which the host polls.
+//! which the host polls. The `transmitter` starts the ports' frames, `routine` is the loop that handles
+//! nearly all events, and `prefetching` loads what that loop will need.
 //!
 //! The other modules are used only when a run needs them:
 //!
-//! - selective repeat: `scoreboard`, `loss_detector` and `reorder_buffer`;
-//! - ACK coalescing: `qp/ack_request`, and the short paths that it allows in `bursts`;
+//! - selective repeat: `scoreboard`, `loss_detector`, `reorder_buffer` and `selective_ack`;
+//! - ACK coalescing: `qp/ack_request`, and the short path that it allows in `qp/burst`;
 //! - a port and an entropy value for each packet: `sprayer`, `path_selector` and `silences`;
 //! - NACKs for trimmed packets: `qp/trim`;
 //! - probing instead of resending after an RTO: `qp/probe`;
@@ -21,7 +22,6 @@
 //! - the trace of a QP's rate and state: `qp_tracer`.
 
 mod application;
-mod bursts;
 mod cnp_timer;
 mod completion_queue;
 mod credit_account;
@@ -33,8 +33,7 @@ mod invariants;
 mod loss_detector;
 mod mixed_selector;
 mod path_selector;
-mod rx_path;
-
+mod prefetching;
 mod qp;
 mod qp_tracer;
 mod rate_limiter;
@@ -42,13 +41,18 @@ mod reassembler;
 mod receiver;
 mod remote_qp_map;
 mod reorder_buffer;
+mod ring;
+mod routine;
 mod rx_buffer;
+mod rx_path;
 mod scoreboard;
+mod selective_ack;
 mod send_queue;
 mod sender;
 mod silences;
 mod sprayer;
 mod throughput_meter;
+mod transmitter;
 mod tx_port;
 mod xon;
 
@@ -58,32 +62,27 @@ use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::control::Control;
-use crate::device::{ProgressCounters, Timers};
+use crate::device::ProgressCounters;
 use crate::fabric::Fabric;
 use crate::fault::{self, FaultEvent};
 use crate::ids::{NodeId, PortId};
-use crate::packet::{Kind, MessageTrailer, Packet, PfcFrame};
+use crate::packet::{MessageTrailer, Packet, PfcFrame};
 use crate::port::{PfcTimer, Port};
-use crate::prefetch::{CACHE_LINE, prefetch_lines};
 use crate::record::Event;
 use crate::timer_queue::TimerQueue;
 use crate::units::{Bytes, Duration, Time};
 use crate::workload::ReadyMessage;
 pub(crate) use completion_queue::Cqe;
 use grant_scheduler::GrantScheduler;
-use qp::QueuePair;
+pub use prefetching::Forecast;
 use reassembler::Reassembler;
 use receiver::Receiver;
 use remote_qp_map::RemoteQp;
+pub(crate) use routine::Stretch;
 use rx_buffer::RxBuffer;
 use sender::Sender;
 use throughput_meter::ThroughputMeter;
-use tx_port::{NextToSend, TxPort};
-
-/// How many cache lines at the start of a [`Nic`] hold what every packet touches.
-const HOT_LINES: usize = 3;
-/// So many of the QPs that wait at a port are prefetched before the NIC runs.
-const PREFETCHED_QPS: usize = 16;
+use tx_port::TxPort;
 
 /// The state of one NIC.
 ///
@@ -152,69 +151,6 @@ impl Nic {
         if let Some(meter) = &mut self.meter {
             meter.read_if_due(&self.receiver, epoch, cx);
         }
-    }
-
-    /// See [`crate::Node::prefetch`].
-    #[inline(always)]
-    pub fn prefetch(&self, step: usize, until: Time) {
-        let priority = || self.sender.recent_priority;
-        match step {
-            0 => prefetch_lines(self, 0..HOT_LINES),
-            1 | 2 => {
-                if step == 1 {
-                    self.sender.prefetch_tables();
-                }
-                self.tx_ports.iter().for_each(|tx_port| tx_port.prefetch(step, priority()));
-            }
-            4.. if !self.sender.has_options => {}
-            _ => {
-                let prefetch_turn = |id| self.sender.prefetch_turn(Some(id), step - 3);
-                for tx_port in &self.tx_ports {
-                    tx_port.waiting(priority()).take(PREFETCHED_QPS).for_each(prefetch_turn);
-                }
-                self.sender.paced_qps_before(until).for_each(prefetch_turn);
-            }
-        }
-    }
-
-    /// See [`crate::device::Device::prefetch_for_packet`].
-    #[inline(always)]
-    pub fn prefetch_for_packet(&self, packet: &Packet) {
-        if packet.kind == Kind::Data {
-            self.receiver.prefetch(packet);
-        } else {
-            self.sender.prefetch_qp(packet.qp, QueuePair::ACK_LINES);
-            packet.prefetch_echoed_int();
-            packet.ext.as_deref().map(crate::prefetch);
-        }
-    }
-
-    /// Returns whether [`Self::prefetch_options`] has anything to do.
-    #[inline(always)]
-    pub fn has_options(&self) -> bool {
-        self.sender.has_options
-    }
-
-    /// See [`crate::host::Host::prefetch_further`].
-    #[inline(always)]
-    pub fn prefetch_options(&self, packet: &Packet, step: usize) {
-        match packet.kind {
-            _ if !self.has_options() => {}
-            Kind::Data => self.receiver.prefetch_options(packet, step),
-            _ => self.sender.prefetch_options(packet.qp, step),
-        }
-    }
-
-    /// Prefetches what the end of a message needs, if `packet` is its last or the reply to that.
-    #[inline(always)]
-    pub fn prefetch_completion(&self, packet: &Packet) {
-        self.sender.prefetch_completion(packet);
-    }
-
-    /// Prefetches the fields that few packets touch.
-    #[inline(always)]
-    pub fn prefetch_slow_path(&self) {
-        prefetch_lines(self, HOT_LINES..size_of::<Self>() / CACHE_LINE);
     }
 
     /// Posts a message of the workload. [`Self::schedule_tx`] must follow.
@@ -295,75 +231,6 @@ impl Nic {
             .min(self.delayed_replies.front().map_or(Time::NEVER, |&(at, ..)| at));
     }
 
-    /// Starts a frame on each idle port that has one ready, and sets a timer on each busy port that
-    /// has more to send.
-    #[inline(always)]
-    pub fn schedule_tx(&mut self, cx: &mut Context<'_>) {
-        match &mut *self.tx_ports {
-            [only] if !only.needs_scheduling() => {}
-            [only] if !only.link.is_idle(cx.now) => _ = only.link.set_wake(),
-            [_] => self.serve_only_port(cx),
-            _ => self.serve_ports(cx),
-        }
-    }
-
-    /// Most NICs have one port, and knowing that lets the compiler leave out all indexing of ports.
-    #[inline(never)]
-    fn serve_only_port(&mut self, cx: &mut Context<'_>) {
-        assert_eq!(self.tx_ports.len(), 1);
-        self.serve(0, cx);
-    }
-
-    #[inline(never)]
-    fn serve_ports(&mut self, cx: &mut Context<'_>) {
-        // A QP that sprays may queue itself at a port that has had its turn.
-        let mut from = 0;
-        while let Some(port) = self.next_to_serve(from) {
-            self.serve(port, cx);
-            from = port + 1;
-        }
-    }
-
-    /// Returns the index of the first port that needs scheduling, searching in a circle `from` this one.
-    #[inline(always)]
-    fn next_to_serve(&self, from: usize) -> Option<usize> {
-        match &*self.tx_ports {
-            // Which of two ports it is cannot be predicted, so that is found without a branch.
-            [a, b] => {
-                let (a, b) = (a.needs_scheduling(), b.needs_scheduling());
-                (a | b).then_some(usize::from(b & (!a | (from == 1))))
-            }
-            all => (from..all.len()).chain(0..from).find(|&port| all[port].needs_scheduling()),
-        }
-    }
-
-    /// Starts the next frame of the port at this index if that is idle, and sets its timer if it has
-    /// more to send.
-    #[inline(always)]
-    fn serve(&mut self, port: usize, cx: &mut Context<'_>) {
-        let tx_ports = &mut *self.tx_ports;
-        while let tx_port = &mut tx_ports[port]
-            && tx_port.has_work()
-        {
-            if !tx_port.link.is_idle(cx.now) {
-                tx_port.link.set_wake();
-                return;
-            }
-            if tx_port.link.send_control_frame(&mut self.pfc_timers, cx) {
-                self.next_slow_path_timer =
-                    self.next_slow_path_timer.min(self.pfc_timers.next_time());
-                continue;
-            }
-            match tx_port.dequeue(cx).expect("the port has work") {
-                NextToSend::Reply(reply) => tx_port.send_reply(reply, cx),
-                NextToSend::QueuePair(id) => {
-                    self.sender.prefetch_coming_turns(tx_port);
-                    self.sender.send_from(id, tx_ports, cx);
-                }
-            }
-        }
-    }
-
     pub fn receive_pfc(&mut self, port: PortId, frame: PfcFrame, cx: &mut Context<'_>) {
         self.tx_ports[port.index()].link.receive_pfc(frame, &mut self.pfc_timers, cx);
         self.update_slow_path_timer();
@@ -385,28 +252,19 @@ impl Nic {
         self.update_slow_path_timer();
     }
 
-    /// Handles a packet that has arrived on `port`. [`Self::schedule_tx`] must follow, unless the result
-    /// is [`Timers::Unchanged`]. The packet has then caused neither a reply nor a completion.
-    #[inline(always)]
-    pub fn receive_packet(
-        &mut self,
-        port: PortId,
-        packet: Box<Packet>,
-        cx: &mut Context<'_>,
-    ) -> Timers {
+    /// Handles a packet that has arrived on `port`. [`Self::schedule_tx`] must follow.
+    pub fn receive_packet(&mut self, port: PortId, packet: Box<Packet>, cx: &mut Context<'_>) {
         let link = &mut self.tx_ports[port.index()].link;
         if !link.accept_packet(&packet, cx) {
-            return Timers::Unchanged;
+            return;
         }
-        if let Some(rx_buffer) = &mut self.rx_buffer {
-            std::hint::cold_path();
-            if rx_buffer.delays(&packet, &self.receiver, cx) {
-                rx_buffer.add(port, link, packet, cx);
-                self.update_slow_path_timer();
-                return Timers::MayHaveChanged;
-            }
+        if let Some(rx_buffer) = &mut self.rx_buffer
+            && rx_buffer.delays(&packet, &self.receiver, cx)
+        {
+            rx_buffer.add(port, link, packet, cx);
+            return self.update_slow_path_timer();
         }
-        self.handle_packet(port, packet, cx)
+        self.handle_packet(port, packet, cx);
     }
 
     #[inline(always)]
@@ -424,22 +282,6 @@ impl Nic {
     pub fn run_qp_timers(&mut self, cx: &mut Context<'_>) {
         if self.sender.next_timer() <= cx.now {
             self.sender.on_timer(&mut self.tx_ports, cx);
-        }
-    }
-
-    /// Starts the next frame on each port that has become free.
-    #[inline(always)]
-    pub fn wake_ports(&mut self, cx: &mut Context<'_>) {
-        let wake_if_due = |tx_port: &mut TxPort| tx_port.link.wake_if_free(cx.now);
-        match &mut *self.tx_ports {
-            [only] => {
-                wake_if_due(only);
-                self.serve(0, cx);
-            }
-            all => {
-                all.iter_mut().for_each(wake_if_due);
-                self.serve_ports(cx);
-            }
         }
     }
 
@@ -474,7 +316,7 @@ impl Nic {
         self.sender.finish(&self.tx_ports, cx);
         before_ports(cx);
         for (port, tx_port) in (0..).map(PortId).zip(&mut self.tx_ports) {
-            let totals = Box::new(tx_port.link.finish(cx));
+            let totals = Box::new(tx_port.finish(cx));
             cx.record(Event::PortTotals { port, totals });
         }
         let (buffer, peak_buffer) = match self.rx_buffer {

@@ -8,7 +8,6 @@
 //! path returns its values late or marked, and a broken one returns none, so both lose their share.
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 use super::mixed_selector::MixedSelector;
 use crate::context::Context;
@@ -19,7 +18,7 @@ use crate::settings::PathSelection;
 use crate::units::{Duration, Time};
 
 /// How many good entropy values REPS remembers. This and the next two figures are uet-htsim's.
-const REPS_CACHE_SIZE: usize = 8;
+const REPS_CACHE_SIZE: u8 = 8;
 /// How long REPS tries no new value after a timeout.
 const REPS_FREEZE: Duration = Duration::from_millis(10);
 /// How many packets take random values when that time is over.
@@ -38,13 +37,16 @@ pub(super) enum PathSelector {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Reps {
-    /// The latest values that came back unmarked, oldest first.
-    cache: SmallVec<[u16; REPS_CACHE_SIZE]>,
+    /// A ring with the latest values that came back unmarked. They are the `stored` ones before `end`.
+    cache: [u16; REPS_CACHE_SIZE as usize],
+    end: u8,
+    stored: u8,
     /// How many of the newest values in `cache` have not been reused yet.
-    unused: usize,
-    /// Set after a timeout. Until this time, a random value could be that of a broken path, so only
+    unused: u8,
+    /// Set after a timeout. Until `frozen_until`, a random value could be that of a broken path, so only
     /// the values in `cache` are used.
-    frozen_until: Option<Time>,
+    is_frozen: bool,
+    frozen_until: Time,
     /// How many more packets take a random value, whatever `cache` holds.
     to_explore: u8,
     random: Random,
@@ -69,9 +71,12 @@ impl PathSelector {
             PathSelection::Fixed => None,
             PathSelection::Oblivious => Some(Self::Oblivious { next: 0 }),
             PathSelection::Reps => Some(Self::Reps(Reps {
-                cache: SmallVec::new(),
+                cache: Default::default(),
+                end: 0,
+                stored: 0,
                 unused: 0,
-                frozen_until: None,
+                is_frozen: false,
+                frozen_until: Time::ZERO,
                 to_explore: 0,
                 random: random_of("reps", qp, cx),
             })),
@@ -82,6 +87,7 @@ impl PathSelector {
     }
 
     /// Returns the entropy value for the next packet of a QP whose values begin at `first`.
+    #[inline(always)]
     pub fn next_entropy(&mut self, first: u16, cx: &Context<'_>) -> u16 {
         let count = cx.fabric.settings.nic.entropy_values;
         match self {
@@ -98,6 +104,7 @@ impl PathSelector {
     }
 
     /// Returns whether the next packet would take a value that has just come back unmarked.
+    #[inline(always)]
     pub fn has_value_to_reuse(&self) -> bool {
         match self {
             Self::Oblivious { .. } => false,
@@ -107,7 +114,7 @@ impl PathSelector {
     }
 
     /// Notes the ACK of a packet with this `entropy`.
-    #[inline(never)]
+    #[inline(always)]
     pub fn on_ack(&mut self, entropy: u16, is_marked: bool) {
         if is_marked {
             self.on_congested_path(entropy, false);
@@ -117,7 +124,7 @@ impl PathSelector {
     }
 
     /// Notes that a packet with this `entropy` crossed the fabric without meeting congestion.
-    #[inline(never)]
+    #[inline(always)]
     pub fn on_good_path(&mut self, entropy: u16) {
         match self {
             Self::Oblivious { .. } => {}
@@ -127,7 +134,7 @@ impl PathSelector {
     }
 
     /// Notes that a packet with this `entropy` was marked, or was trimmed before the last hop.
-    #[inline(never)]
+    #[inline(always)]
     pub fn on_congested_path(&mut self, entropy: u16, is_trimmed: bool) {
         if let Self::Mixed(mixed) = self {
             mixed.on_congested_path(entropy, is_trimmed);
@@ -139,8 +146,10 @@ impl PathSelector {
     pub fn on_timeout(&mut self, now: Time) {
         if let Self::Reps(reps) = self
             && reps.to_explore == 0
+            && !reps.is_frozen
         {
-            reps.frozen_until.get_or_insert(now + REPS_FREEZE);
+            reps.is_frozen = true;
+            reps.frozen_until = now + REPS_FREEZE;
         }
     }
 
@@ -149,20 +158,16 @@ impl PathSelector {
     pub fn forget_paths(&mut self) {
         match self {
             Self::Oblivious { .. } => {}
-            Self::Reps(reps) => {
-                reps.cache.clear();
-                reps.unused = 0;
-            }
+            Self::Reps(reps) => (reps.stored, reps.unused) = (0, 0),
             Self::Mixed(mixed) => mixed.forget_paths(),
         }
     }
 
     pub fn check_invariants(&self) -> Checked {
-        let Self::Reps(Reps { cache, unused, .. }) = self else { return Ok(()) };
+        let &Self::Reps(Reps { stored, unused, .. }) = self else { return Ok(()) };
         invariant!(
-            *unused <= cache.len() && cache.len() <= REPS_CACHE_SIZE,
-            "has {} entropy values in its cache, of which {unused} are unused",
-            cache.len()
+            unused <= stored && stored <= REPS_CACHE_SIZE,
+            "has {stored} entropy values in its cache, of which {unused} are unused"
         );
         Ok(())
     }
@@ -170,33 +175,42 @@ impl PathSelector {
 
 impl Reps {
     /// Stores a value that came back unmarked, in place of the oldest if the cache is full.
+    #[inline(always)]
     fn store(&mut self, entropy: u16) {
-        if let Some(full) = self.cache.first_chunk_mut::<REPS_CACHE_SIZE>() {
-            full.copy_within(1.., 0);
-            full[REPS_CACHE_SIZE - 1] = entropy;
-        } else {
-            self.cache.push(entropy);
-        }
-        self.unused = (self.unused + 1).min(self.cache.len());
+        self.append(entropy);
+        self.stored = (self.stored + 1).min(REPS_CACHE_SIZE);
+        self.unused = (self.unused + 1).min(self.stored);
+    }
+
+    #[inline(always)]
+    fn append(&mut self, entropy: u16) {
+        self.cache[usize::from(self.end % REPS_CACHE_SIZE)] = entropy;
+        self.end = self.end.wrapping_add(1);
+    }
+
+    /// Returns the oldest of so many of the `newest` values.
+    #[inline(always)]
+    fn oldest_of(&self, newest: u8) -> u16 {
+        self.cache[usize::from(self.end.wrapping_sub(newest) % REPS_CACHE_SIZE)]
     }
 
     /// Returns the stored value that the next packet should use, or `None` for a random one.
+    #[inline(always)]
     fn recycle(&mut self, now: Time) -> Option<u16> {
-        if self.frozen_until.take_if(|until| *until <= now).is_some() {
-            self.cache.clear();
-            self.unused = 0;
+        if self.is_frozen && self.frozen_until <= now {
+            self.is_frozen = false;
+            (self.stored, self.unused) = (0, 0);
             self.to_explore = REPS_EXPLORING_PACKETS;
         }
         if self.to_explore > 0 {
             self.to_explore -= 1;
             None
         } else if self.unused > 0 {
-            let oldest_unused = self.cache[self.cache.len() - self.unused];
             self.unused -= 1;
-            Some(oldest_unused)
-        } else if self.frozen_until.is_some() {
-            let oldest = *self.cache.first()?;
-            self.cache.rotate_left(1);
+            Some(self.oldest_of(self.unused + 1))
+        } else if self.is_frozen && self.stored > 0 {
+            let oldest = self.oldest_of(self.stored);
+            self.append(oldest);
             Some(oldest)
         } else {
             None

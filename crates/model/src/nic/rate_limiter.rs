@@ -17,14 +17,14 @@ pub(super) const BACKED_OFF_SHARE: f64 = 0.55;
 
 /// Passes a QP's events to its scheme, and says when the QP may send.
 ///
-/// Sending a packet usually needs only the fields before `tracer`, and `repr(C)` keeps them together.
+/// Sending a packet usually needs only the fields before `tracer`, and one of a burst only the first.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(C)]
 pub(super) struct RateLimiter {
-    send_limits: SendLimits,
     /// When the last packet started. The pacer counts only from that packet, so a QP that has been
     /// idle cannot send a burst.
     last_sent_at: Time,
+    send_limits: SendLimits,
     /// How long after `last_sent_at` the pacer lets the next packet start.
     pacing_delay: Duration,
     /// The bytes of the last packet's frame, or zero if there is no packet to count from.
@@ -41,10 +41,6 @@ pub(super) struct RateLimiter {
 }
 
 impl RateLimiter {
-    /// The size of the fields that sending a packet usually needs.
-    #[cfg(test)]
-    pub const PER_PACKET_BYTES: usize = std::mem::offset_of!(Self, tracer);
-
     pub fn new(
         (line_rate, receiver_rate): (Rate, Rate),
         base_rtt: Duration,
@@ -123,11 +119,6 @@ impl RateLimiter {
         }
     }
 
-    /// Returns whether sending a packet needs only the fields before `tracer`.
-    pub fn ignores_sent(&self) -> bool {
-        self.ignores_sent
-    }
-
     pub fn base_rtt(&self) -> Duration {
         self.path.base_rtt
     }
@@ -147,7 +138,9 @@ impl RateLimiter {
     /// Returns the samples that have been taken since the last call, if there are any.
     #[inline(always)]
     pub fn take_samples(&mut self) -> Option<Vec<QpSample>> {
-        self.tracer.as_mut().map(|tracer| tracer.take_samples()).filter(|it| !it.is_empty())
+        let tracer = self.tracer.as_mut()?;
+        std::hint::cold_path();
+        Some(tracer.take_samples()).filter(|it| !it.is_empty())
     }
 
     /// Runs the scheme's timer ticks that have come due since the last call, each at its own time.
@@ -208,21 +201,19 @@ impl RateLimiter {
         self.update_limits(now, CcEvent::Sent(span), fabric);
     }
 
-    /// As [`Self::on_sent`], for a packet that has started on one of several ports, of this `port_rate`.
+    /// As [`Self::on_sent`], for a packet that has started on one of several ports.
     ///
     /// Ports work side by side, so a packet that has waited for a busy one must not hold up the
     /// packets for the others. The pacer therefore counts from when it allowed the packet, but never
-    /// so far back that one port would get a burst.
-    #[inline(never)]
+    /// so far back that one port would get a burst. That is at most `slack` before now.
+    #[inline(always)]
     pub fn on_sent_on_one_of_several(
         &mut self,
         now: Time,
         (frame, span): (Bytes, Bytes),
-        port_rate: Rate,
+        slack: Duration,
         fabric: &Fabric,
     ) {
-        let time_at = |rate: Rate| fabric.settings.packet.time_on_link(frame, rate.byte_time());
-        let slack = time_at(port_rate).saturating_sub(time_at(self.path.line_rate));
         let allowed_at = self.paced_until().max(now - slack);
         self.on_sent(now, frame, span, fabric);
         self.last_sent_at = allowed_at.min(now);
@@ -306,8 +297,9 @@ impl RateLimiter {
     fn update_limits(&mut self, now: Time, event: CcEvent<'_>, fabric: &Fabric) -> bool {
         self.trace(now, event, fabric);
         let rate = self.send_limits.rate;
-        self.send_limits = fabric.scheme.on_event(&mut self.state, &self.path, now, event);
-        self.ignores_sent = fabric.scheme.ignores_sent(&self.state) && self.tracer.is_none();
+        let (limits, ignores_sent) = fabric.scheme.react(&mut self.state, &self.path, now, event);
+        self.send_limits = limits;
+        self.ignores_sent = ignores_sent && self.tracer.is_none();
         let has_changed = self.send_limits.rate != rate;
         self.is_delay_current &= !has_changed;
         has_changed
@@ -316,6 +308,7 @@ impl RateLimiter {
     #[inline(always)]
     fn trace(&mut self, now: Time, event: CcEvent<'_>, fabric: &Fabric) {
         if let Self { tracer: Some(tracer), state, send_limits: limits, path, .. } = self {
+            std::hint::cold_path();
             tracer.before(now, event, Sampled { state, limits, path }, fabric);
         }
     }

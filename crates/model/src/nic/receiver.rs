@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use super::cnp_timer::CnpTimer;
 use super::remote_qp_map::{RemoteQp, RemoteQpMap};
 use super::reorder_buffer::ReorderBuffer;
+use super::tx_port::TxPort;
 use crate::context::Context;
 use crate::ids::{MessageId, NodeId, PortId};
 use crate::packet::{Kind, MessageTrailer, Packet, QpProbe};
@@ -133,13 +134,21 @@ impl Receiver {
         self.cold.delivered.insert(id);
     }
 
-    /// Handles the common case of a data packet that is in order, has no ECN mark and no extension,
-    /// and so does not end a message.
+    /// Handles a data packet without an extension that has arrived on `tx_port`, unless it has an ECN mark,
+    /// may complete a message, or needs a NAK.
     #[inline(always)]
-    pub fn try_fast_path(&mut self, packet: &mut Packet, cx: &Context<'_>) -> FastPath {
-        let state = self.qps.get_or_default((packet.src, packet.qp));
-        if !state.is_next_and_plain(packet) {
+    pub fn try_fast_path(
+        &mut self,
+        packet: &mut Packet,
+        tx_port: &mut TxPort,
+        cx: &Context<'_>,
+    ) -> FastPath {
+        if packet.is_marked {
             return FastPath::Declined;
+        }
+        let state = self.qps.get_or_default((packet.src, packet.qp));
+        if !state.is_next_and_alone(packet) {
+            return state.try_reordering(packet, tx_port, cx);
         }
         state.rcv_nxt += span(packet, cx);
         if state.defer_ack(packet, cx) {
@@ -147,18 +156,6 @@ impl Receiver {
         }
         state.acknowledge(packet, cx);
         FastPath::Acknowledged
-    }
-
-    /// Accepts a data packet if [`Self::try_fast_path`] would leave it to a later ACK, and returns whether
-    /// it has.
-    #[inline(always)]
-    pub fn try_coalesce(&mut self, packet: &Packet, cx: &Context<'_>) -> bool {
-        let state = self.qps.get_or_default((packet.src, packet.qp));
-        let is_coalesced = state.is_next_and_plain(packet) && state.defer_ack(packet, cx);
-        if is_coalesced {
-            state.rcv_nxt += span(packet, cx);
-        }
-        is_coalesced
     }
 
     /// Processes any data packet or probe.
@@ -178,34 +175,20 @@ impl Receiver {
             trailer = ext.trailer.take();
         }
 
-        let span = span(&packet, cx);
-        let mut delivered = SmallVec::<[_; 1]>::new();
-        let expected = state.rcv_nxt;
-        let is_out_of_order = packet.offset > expected;
-        // A duplicate shows that the sender has missed an ACK, and a scheme must hear of each mark.
-        let mut is_urgent = packet.offset < expected
-            || (packet.is_marked && cx.fabric.needs.reads_marks_from_acks());
-        if packet.offset == state.rcv_nxt {
-            state.rcv_nxt += span;
-            if cx.fabric.settings.nic.recovery == Recovery::GoBackN {
-                state.reorder_buffer = None;
-            }
-            if let Some(trailer) = trailer {
-                delivered.push((trailer, state.rcv_nxt));
-            }
-        } else if is_out_of_order {
-            if cx.fabric.settings.nic.recovery == Recovery::GoBackN {
+        let is_out_of_order = packet.offset > state.rcv_nxt;
+        if cx.fabric.settings.nic.recovery == Recovery::GoBackN {
+            if is_out_of_order {
                 let response = state.discard(&packet, cx);
                 return ReceiveOutcome { response, is_out_of_order, ..ReceiveOutcome::default() };
             }
-            is_urgent |= state.keep(&packet, trailer, cx);
+            state.reorder_buffer.take_if(|_| packet.offset == state.rcv_nxt);
         }
-        if let Some(buffer) = &mut state.reorder_buffer {
-            buffer.release(&mut state.rcv_nxt, &mut delivered);
-            is_urgent |=
-                expected < buffer.requested_up_to && buffer.requested_up_to <= state.rcv_nxt;
-        }
-        is_urgent |= !delivered.is_empty();
+        let mut delivered = SmallVec::<[_; 1]>::new();
+        let is_urgent = state.place(&packet, trailer, |it, end| delivered.push((it, end)), cx);
+        // A scheme must hear of each mark.
+        let is_urgent = is_urgent
+            || !delivered.is_empty()
+            || (packet.is_marked && cx.fabric.needs.reads_marks_from_acks());
 
         let mut to_report = SmallVec::new();
         let Packet { src, qp, .. } = *packet;
@@ -224,17 +207,13 @@ impl Receiver {
             cx.record(Event::Delivered { id, src, qp, sequence });
             to_report.extend((!self.cold.known_failed.remove(&id)).then_some(trailer));
         }
-        let early = Some(packet.offset).filter(|&offset| offset > state.rcv_nxt);
-        if !is_urgent && state.defer_ack(&packet, cx) {
-            if let Some(buffer) = &mut state.reorder_buffer {
-                buffer.unreported.extend(early);
-            }
+        let response = if state.answer(&mut packet, is_urgent, cx) {
+            Some(packet)
+        } else {
             cx.out.packet_pool.recycle(packet);
-            return ReceiveOutcome { response: None, delivered: to_report, is_out_of_order };
-        }
-        state.acknowledge(&mut packet, cx);
-        state.acknowledge_selectively(&mut packet, early);
-        ReceiveOutcome { response: Some(packet), delivered: to_report, is_out_of_order }
+            None
+        };
+        ReceiveOutcome { response, delivered: to_report, is_out_of_order }
     }
 
     /// Returns whether `packet` is data of which [`Self::receive`] would keep nothing, because it is a
@@ -269,14 +248,16 @@ impl Receiver {
         Some((at, Box::new(reply(Kind::Cnp, packet, Bytes::ZERO, cx))))
     }
 
-    /// Prefetches what the handling of a `data` packet needs into the CPU's cache.
+    /// Prefetches the state of the QP of a `data` packet into the CPU's cache.
     #[inline(always)]
     pub fn prefetch(&self, data: &Packet) {
         self.qps.prefetch((data.src, data.qp));
-        if let Some(ext) = &data.ext {
-            crate::prefetch(&**ext);
-            crate::prefetch(&self.cold.known_failed);
-        }
+    }
+
+    /// Prefetches what the delivery of a message needs.
+    #[inline(always)]
+    pub fn prefetch_completion(&self) {
+        crate::prefetch(&self.cold.known_failed);
     }
 
     /// Follows [`Self::prefetch`]. `step` 0 loads the QP's reorder buffer, and step 1 what that points to.
@@ -335,17 +316,91 @@ impl Receiver {
 }
 
 impl ReceiveState {
-    /// Returns whether `packet` is in order and has no ECN mark and no extension, and no other is waiting.
+    /// Returns whether `packet` is in order, and no other is waiting.
     #[inline(always)]
-    fn is_next_and_plain(&self, packet: &Packet) -> bool {
+    fn is_next_and_alone(&self, packet: &Packet) -> bool {
         packet.offset == self.rcv_nxt
-            && packet.ext.is_none()
-            && !packet.is_marked
             && self.reorder_buffer.as_deref().is_none_or(|it| it.is_settled_at(self.rcv_nxt))
+    }
+
+    /// Goes on with [`Receiver::try_fast_path`] for a packet that is out of order, or that others wait for.
+    #[inline(never)]
+    fn try_reordering(
+        &mut self,
+        packet: &mut Packet,
+        tx_port: &mut TxPort,
+        cx: &Context<'_>,
+    ) -> FastPath {
+        let is_out_of_order = packet.offset > self.rcv_nxt;
+        let has_trailers = self.reorder_buffer.as_deref().is_some_and(ReorderBuffer::has_trailers);
+        if cx.fabric.settings.nic.recovery == Recovery::GoBackN
+            || (has_trailers && !is_out_of_order)
+        {
+            return FastPath::Declined;
+        }
+        if is_out_of_order {
+            tx_port.count_out_of_order(packet.priority);
+        }
+        let is_urgent = self.place(packet, None, |_, _| unreachable!("no message can end"), cx);
+        if self.answer(packet, is_urgent, cx) {
+            FastPath::Acknowledged
+        } else {
+            FastPath::Coalesced
+        }
+    }
+
+    /// Puts a packet in its place in the stream, and calls `complete` with the trailer and the end of each
+    /// message that is then whole. Returns whether the order of arrival calls for an ACK at once.
+    #[inline(always)]
+    fn place(
+        &mut self,
+        packet: &Packet,
+        trailer: Option<MessageTrailer>,
+        mut complete: impl FnMut(MessageTrailer, Bytes),
+        cx: &Context<'_>,
+    ) -> bool {
+        let expected = self.rcv_nxt;
+        // A duplicate shows that the sender has missed an ACK.
+        let mut is_urgent = packet.offset < expected;
+        if packet.offset == expected {
+            self.rcv_nxt += span(packet, cx);
+            if let Some(trailer) = trailer {
+                complete(trailer, self.rcv_nxt);
+            }
+        } else if packet.offset > expected {
+            is_urgent = self.keep(packet, trailer, cx);
+        }
+        if let Some(buffer) = &mut self.reorder_buffer {
+            buffer.release(&mut self.rcv_nxt, complete);
+            is_urgent |=
+                expected < buffer.requested_up_to && buffer.requested_up_to <= self.rcv_nxt;
+        }
+        is_urgent
+    }
+
+    /// Turns a packet that has been [placed](Self::place) into its ACK, unless that may be left to a later
+    /// packet. Returns whether it has.
+    #[inline(always)]
+    fn answer(&mut self, packet: &mut Packet, is_urgent: bool, cx: &Context<'_>) -> bool {
+        let early = Some(packet.offset).filter(|&offset| offset > self.rcv_nxt);
+        if !is_urgent && self.defer_ack(packet, cx) {
+            if let (Some(buffer), Some(early)) = (&mut self.reorder_buffer, early) {
+                buffer.unreported.push(early);
+            }
+            return false;
+        }
+        self.acknowledge(packet, cx);
+        if let Some(buffer) = &mut self.reorder_buffer {
+            buffer.unreported.retain(|&mut at| at > self.rcv_nxt);
+            packet.report_early(early, &buffer.unreported, cx.fabric.full_span());
+            buffer.unreported.clear();
+        }
+        true
     }
 
     /// Under selective repeat, keeps a packet that arrived beyond a gap, and returns whether it
     /// must be acknowledged at once.
+    #[inline(always)]
     fn keep(&mut self, packet: &Packet, trailer: Option<MessageTrailer>, cx: &Context<'_>) -> bool {
         let buffer = self.reorder_buffer.get_or_insert_default();
         let end = packet.offset + span(packet, cx);
@@ -379,18 +434,6 @@ impl ReceiveState {
         turn_into_ack(packet, self.rcv_nxt, cx);
         packet.coalesced = std::mem::take(&mut self.unacknowledged);
         self.acknowledged_at = cx.now;
-    }
-
-    /// Adds to `ack` the packets that wait beyond a gap and have not been reported. `early` is the
-    /// offset of the packet that caused the ACK, if that is one of them.
-    fn acknowledge_selectively(&mut self, ack: &mut Packet, early: Option<Bytes>) {
-        let Some(buffer) = &mut self.reorder_buffer else { return };
-        let others = Vec::from_iter(buffer.unreported.drain(..).filter(|&at| at > self.rcv_nxt));
-        if early.is_some() || !others.is_empty() {
-            let ext = ack.ext.get_or_insert_default();
-            ext.early = early;
-            ext.also_early = others;
-        }
     }
 
     /// Turns a probe into its answer. A loss probe gets an ACK if everything that was sent before
@@ -448,7 +491,8 @@ fn is_of_workload(id: MessageId) -> bool {
 /// Returns how many bytes of its sender's send queue a data packet takes.
 #[inline(always)]
 fn span(data: &Packet, cx: &Context<'_>) -> Bytes {
-    data.frame() - cx.fabric.data_header + cx.fabric.stream_overhead()
+    // Neither term can exceed 64 KiB.
+    Bytes((data.frame() - cx.fabric.data_header).0 + cx.fabric.stream_overhead().0)
 }
 
 /// Turns a data packet into its ACK in place, which saves an allocation. The ACK echoes the
@@ -462,6 +506,7 @@ fn turn_into_ack(packet: &mut Packet, rcv_nxt: Bytes, cx: &Context<'_>) {
     packet.priority = cx.fabric.settings.nic.ack_priority.unwrap_or(packet.priority);
     packet.ttl = Packet::INITIAL_TTL;
     if packet.ext.is_some() {
+        std::hint::cold_path();
         packet.ext = packet.ext_of_reply();
     }
 }

@@ -11,14 +11,12 @@ use crate::units::Bytes;
 
 /// The packets that wait beyond a gap.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-#[repr(align(64))]
+#[repr(C, align(64))]
 pub(super) struct ReorderBuffer {
     /// The offset of each waiting packet, in ascending order, with the offset at which it ends.
     packets: VecDeque<(Bytes, Bytes)>,
-    /// The trailers of the waiting packets that end a message, by offset.
-    trailers: BTreeMap<Bytes, MessageTrailer>,
     /// The offsets of the packets that have arrived out of order, and that no ACK has reported yet.
-    pub unreported: Vec<Bytes>,
+    pub unreported: SmallVec<[Bytes; 3]>,
     /// The end of the furthest waiting packet that set AckReq. Its sender counts on another ACK
     /// when everything up to there has arrived.
     pub requested_up_to: Bytes,
@@ -27,10 +25,13 @@ pub(super) struct ReorderBuffer {
     pub last_discarded: Bytes,
     /// When that packet was sent, in whole nanoseconds.
     pub last_discarded_sent_ns: u64,
+    /// The trailers of the waiting packets that end a message, by offset.
+    trailers: BTreeMap<Bytes, MessageTrailer>,
 }
 
 impl ReorderBuffer {
     /// Keeps a packet, and returns whether it was not here already.
+    #[inline(always)]
     pub fn insert(&mut self, offset: Bytes, end: Bytes, trailer: Option<MessageTrailer>) -> bool {
         let found = self.search(offset);
         match found {
@@ -56,6 +57,12 @@ impl ReorderBuffer {
             && self.last_discarded == Bytes::ZERO
     }
 
+    /// Returns whether a waiting packet ends a message.
+    #[inline(always)]
+    pub fn has_trailers(&self) -> bool {
+        !self.trailers.is_empty()
+    }
+
     pub fn contains(&self, offset: Bytes) -> bool {
         self.search(offset).is_ok()
     }
@@ -65,10 +72,10 @@ impl ReorderBuffer {
     pub fn prefetch(&self) {
         prefetch_start(self.packets.as_slices().0);
         self.packets.back().map(prefetch);
-        prefetch_start(&self.unreported[self.unreported.len()..]);
     }
 
     /// Returns the index of the packet at `offset`, or else the index at which it belongs.
+    #[inline(always)]
     fn search(&self, offset: Bytes) -> Result<usize, usize> {
         if self.packets.back().is_none_or(|&(last, _)| last < offset) {
             return Err(self.packets.len());
@@ -76,13 +83,14 @@ impl ReorderBuffer {
         self.packets.binary_search_by_key(&offset, |&(offset, _)| offset)
     }
 
-    /// Advances `rcv_nxt` over the waiting packets that are now in order, and adds the messages
-    /// that they complete to `completed`, each with its end offset. Packets below `rcv_nxt` are
+    /// Advances `rcv_nxt` over the waiting packets that are now in order, and calls `complete` with
+    /// the trailer and the end offset of each message that they complete. Packets below `rcv_nxt` are
     /// discarded, because their sender has abandoned them.
+    #[inline(always)]
     pub fn release(
         &mut self,
         rcv_nxt: &mut Bytes,
-        completed: &mut SmallVec<[(MessageTrailer, Bytes); 1]>,
+        mut complete: impl FnMut(MessageTrailer, Bytes),
     ) {
         while let Some((offset, end)) = self.packets.pop_front_if(|first| first.0 <= *rcv_nxt) {
             let trailer =
@@ -90,7 +98,7 @@ impl ReorderBuffer {
             if offset == *rcv_nxt {
                 *rcv_nxt = end;
                 if let Some(trailer) = trailer {
-                    completed.push((trailer, end));
+                    complete(trailer, end);
                 }
             }
         }

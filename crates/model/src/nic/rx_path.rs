@@ -1,46 +1,35 @@
 //! The receive path of a NIC, which passes each packet to the sender or the receiver, and queues
 //! the replies.
 
-use super::receiver::{FastPath, ReceiveOutcome, turn_into_nack};
+use super::receiver::{ReceiveOutcome, turn_into_nack};
 use super::{Cqe, Nic};
 use crate::context::Context;
-use crate::device::Timers;
 use crate::ids::PortId;
 use crate::packet::{Detour, Kind, Packet, QpProbe};
 use crate::units::Time;
 use crate::verbs::Completion;
 
 impl Nic {
-    /// Acts on a packet that has arrived on `port` and does not have to wait in the receive buffer.
-    /// Its result is as that of [`Self::receive_packet`].
-    #[inline(always)]
+    /// Acts on any packet that has arrived on `port` and does not have to wait in the receive buffer.
+    /// [`Self::schedule_tx`] must follow.
+    #[inline(never)]
     pub(super) fn handle_packet(
         &mut self,
         port: PortId,
         packet: Box<Packet>,
         cx: &mut Context<'_>,
-    ) -> Timers {
+    ) {
         let is_plain = packet.ext.is_none() && self.grant_scheduler.is_none();
         let packet = if is_plain { Some(packet) } else { self.intercept(port, packet, cx) };
-        let Some(mut packet) = packet else { return Timers::MayHaveChanged };
-        if packet.kind != Kind::Data {
-            self.receive_reply(port, packet, cx);
-            return Timers::MayHaveChanged;
+        match packet {
+            Some(data) if data.kind == Kind::Data => self.receive_data(port, data, cx),
+            Some(reply) => self.receive_reply(port, reply, cx),
+            None => {}
         }
-        match self.receiver.try_fast_path(&mut packet, cx) {
-            FastPath::Acknowledged => self.queue_reply(cx.now, port, packet, cx),
-            FastPath::Declined => self.receive_data(port, packet, cx),
-            FastPath::Coalesced => {
-                cx.out.packet_pool.recycle(packet);
-                return Timers::Unchanged;
-            }
-        }
-        Timers::MayHaveChanged
     }
 
     /// Acts on a keepalive's detour and on a demand for credit. Returns the packet if its QP must still
     /// handle it.
-    #[inline(never)]
     fn intercept(
         &mut self,
         port: PortId,
@@ -103,8 +92,7 @@ impl Nic {
         }
     }
 
-    /// Handles a data packet that [`super::receiver::Receiver::try_fast_path`] has declined, and
-    /// reports the messages that it completes.
+    /// Handles a data packet, and reports the messages that it completes.
     #[inline(never)]
     fn receive_data(&mut self, port: PortId, mut data: Box<Packet>, cx: &mut Context<'_>) {
         let qp = (data.src, data.qp);
@@ -126,7 +114,7 @@ impl Nic {
         let ReceiveOutcome { response, delivered, is_out_of_order } =
             self.receiver.receive(data, cx);
         if is_out_of_order {
-            self.tx_ports[port.index()].link.counters(priority).out_of_order_packets += 1;
+            self.tx_ports[port.index()].count_out_of_order(priority);
         }
         if let Some(response) = response {
             self.queue_reply(cx.now, port, response, cx);

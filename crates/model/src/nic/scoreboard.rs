@@ -5,6 +5,7 @@
 //! `snd_una`, so a receiver is free to discard packets that it has acknowledged selectively.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::hint::select_unpredictable;
 
 use serde::{Deserialize, Serialize};
 
@@ -12,40 +13,39 @@ use super::loss_detector::LossDetector;
 use crate::fabric::Fabric;
 use crate::ids::Priority;
 use crate::invariants::{CheckDepth, Checked, invariant};
-use crate::prefetch::{prefetch, prefetch_start};
+use crate::prefetch::{prefetch_beyond, prefetch_lines, prefetch_start};
 use crate::round_trips::UnloadedPaths;
 use crate::units::{Bytes, Duration, Time};
 
-const PREFETCHED_PACKETS: usize = 16;
-
 /// The state of one QP's packets that have been sent and not cumulatively acknowledged.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-#[repr(align(64))]
+#[repr(C, align(64))]
 pub(super) struct Scoreboard {
     /// The packets beyond the cumulative ACK, sorted by offset.
     packets: VecDeque<SentPacket>,
     /// The offset of the last of `packets`.
     newest_offset: Bytes,
-    /// First copies are sent in the order of `packets`. None before this index is still in flight.
-    first_copies_from: usize,
-    /// The resent copies in flight, oldest first. One that has arrived or was trimmed is removed only
-    /// when it reaches the front.
-    resends: VecDeque<Resend>,
     /// When the oldest packet in flight was sent, or [`Time::NEVER`] if that is not known. It saves
     /// sending a look at the packets.
     oldest_sent_at: Time,
-    /// The offsets of the packets that count as lost and have not been resent yet.
-    lost: BTreeSet<Bytes>,
     /// The bytes of the packets that are not known to have arrived or to be lost.
     in_flight: Bytes,
+    /// First copies are sent in the order of `packets`. None before this index is still in flight.
+    first_copies_from: u32,
     /// Whether the next packet is a tail loss probe, which may be sent even if the congestion
     /// window is full.
     is_probing: bool,
     /// Whether the receiver is holding back its ACK, so that silence is no sign of loss.
     is_ack_deferred: bool,
-    detector: LossDetector,
-    /// The bytes of the stream that a full packet takes.
-    full_span: Bytes,
+    /// The offsets of the packets that count as lost and have not been resent yet.
+    lost: BTreeSet<Bytes>,
+    detector: Option<LossDetector>,
+    /// The resent copies in flight, oldest first. One that has arrived or was trimmed is removed only
+    /// when it reaches the front.
+    resends: VecDeque<Resend>,
+    /// When the scheme was last told of a loss. Losses of packets sent before this belong to the
+    /// same congestion event, and are not reported again.
+    reported_until: Time,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -96,7 +96,7 @@ impl Scoreboard {
             is_probing: false,
             is_ack_deferred: false,
             detector: LossDetector::new(priority, paths, fabric),
-            full_span: fabric.full_span(),
+            reported_until: Time::ZERO,
         }
     }
 
@@ -137,12 +137,14 @@ impl Scoreboard {
     }
 
     /// Returns the offset of the first lost packet, which the caller must now resend.
+    #[inline(always)]
     pub fn take_lost(&mut self) -> Option<Bytes> {
         if self.lost.is_empty() { None } else { self.lost.pop_first() }
     }
 
-    pub fn on_sent(&mut self, now: Time, offset: Bytes, span: Bytes) {
-        if self.packets.is_empty() || self.newest_offset < offset {
+    #[inline(always)]
+    pub fn on_sent(&mut self, now: Time, offset: Bytes, span: Bytes, fabric: &Fabric) {
+        if self.newest_offset < offset || self.packets.is_empty() {
             let (sent_at, span) = (now, span.0 as u32);
             self.packets.push_back(SentPacket {
                 offset,
@@ -152,39 +154,51 @@ impl Scoreboard {
                 is_resent: false,
             });
             self.newest_offset = offset;
-        } else if let Some(index) = self.index_of(offset) {
+        } else {
+            self.on_resent(now, offset, fabric);
+        }
+        self.in_flight += span;
+        self.is_probing = false;
+        if let Some(detector) = &mut self.detector {
+            detector.on_sent(now);
+        }
+    }
+
+    #[cold]
+    fn on_resent(&mut self, now: Time, offset: Bytes, fabric: &Fabric) {
+        if let Some(index) = self.index_of(offset, fabric.full_span()) {
             self.packets[index].sent_at = now;
             self.packets[index].is_resent = true;
             self.resends.push_back(Resend { sent_at: now, offset, follows: self.newest_offset });
             self.oldest_sent_at = Time::NEVER;
         }
-        self.in_flight += span;
-        self.is_probing = false;
-        self.detector.on_sent(now);
     }
 
-    /// Notes an ACK, which says that the receiver has everything before `acked`, and also the
-    /// packets at the offsets `early`. Returns how many bytes it acknowledges for the first time.
-    pub fn on_ack(
-        &mut self,
-        now: Time,
-        rtt: Duration,
-        acked: Bytes,
-        early: impl IntoIterator<Item = Bytes>,
-    ) -> Bytes {
-        self.detector.on_ack(now, rtt);
-        self.is_probing = false;
-        let mut newly_acked = self.acknowledge(acked);
-        for offset in early {
-            let Some(index) = self.index_of(offset) else { continue };
-            newly_acked += self.count_arrival(self.packets[index]);
-            self.packets[index].has_arrived = true;
+    /// Notes an ACK, which says that the receiver has everything before `acked`. Returns how many of those bytes
+    /// it acknowledges for the first time.
+    #[inline(always)]
+    pub fn on_ack(&mut self, now: Time, rtt: Duration, acked: Bytes) -> Bytes {
+        if let Some(detector) = &mut self.detector {
+            detector.on_ack(now, rtt);
         }
-        newly_acked
+        self.is_probing = false;
+        self.acknowledge(acked)
+    }
+
+    /// Notes that the last ACK reports the packet at `offset` selectively, and returns how many bytes that
+    /// acknowledges for the first time. A full packet takes `full_span` bytes.
+    #[inline(never)]
+    pub fn on_early(&mut self, offset: Bytes, full_span: Bytes) -> Bytes {
+        let Some(index) = self.index_of(offset, full_span) else { return Bytes::ZERO };
+        let packet = &mut self.packets[index];
+        let before = *packet;
+        packet.has_arrived = true;
+        self.count_arrival(before)
     }
 
     /// Notes that the receiver has everything before `acked`, and returns how many of those bytes
     /// were not known to have arrived.
+    #[inline(always)]
     pub fn acknowledge(&mut self, acked: Bytes) -> Bytes {
         let mut newly_acked = Bytes::ZERO;
         while let Some(packet) = self.packets.pop_front_if(|packet| packet.offset < acked) {
@@ -200,8 +214,14 @@ impl Scoreboard {
     ///
     /// A trimmed packet overtakes data, so unlike an ACK its NACK says nothing about the packets
     /// that were sent before it.
-    pub fn on_trim(&mut self, now: Time, offset: Bytes, stamp: u32) -> Option<TrimmedPacket> {
-        let index = self.index_of(offset)?;
+    pub fn on_trim(
+        &mut self,
+        now: Time,
+        offset: Bytes,
+        stamp: u32,
+        fabric: &Fabric,
+    ) -> Option<TrimmedPacket> {
+        let index = self.index_of(offset, fabric.full_span())?;
         let packet = &mut self.packets[index];
         let sent_at = packet.sent_at;
         let is_stale = packet.is_trimmed() || sent_at.as_nanos() as u32 != stamp;
@@ -209,11 +229,14 @@ impl Scoreboard {
             return None;
         }
         packet.sent_at = Time::NEVER;
+        let span = packet.span();
         self.oldest_sent_at = Time::NEVER;
-        self.in_flight -= packet.span();
-        self.detector.on_nack(now);
-        let is_first_in_round_trip = self.detector.on_loss(sent_at, now);
-        Some(TrimmedPacket { span: packet.span(), is_first_in_round_trip })
+        self.in_flight -= span;
+        if let Some(detector) = &mut self.detector {
+            detector.on_nack(now);
+        }
+        let is_first_in_round_trip = self.on_loss(sent_at, now);
+        Some(TrimmedPacket { span, is_first_in_round_trip })
     }
 
     /// Returns whether the oldest unacknowledged packet was trimmed and has not been resent yet.
@@ -225,45 +248,67 @@ impl Scoreboard {
     /// scheme should be told of a loss, and when to call this again if no packet or ACK comes first.
     #[inline(always)]
     pub fn find_losses(&mut self, now: Time, fabric: &Fabric) -> (bool, Time) {
-        match self.detector.reorder_window(fabric) {
-            Some(window) => self.find_losses_beyond(window, now, fabric),
+        match self.deadlines(fabric) {
+            Some((_, lost_at, probe_at)) if lost_at.min(probe_at) > now => {
+                (false, lost_at.min(probe_at))
+            }
+            Some(_) => self.take_out_overdue(now, fabric),
             None => (false, Time::NEVER),
         }
     }
 
-    #[inline(never)]
-    fn find_losses_beyond(&mut self, window: Duration, now: Time, fabric: &Fabric) -> (bool, Time) {
+    /// Returns when the oldest packet in flight was sent, when it will count as lost, and when a tail loss probe
+    /// is due. Returns `None` if there is no such packet, or no detector.
+    #[inline(always)]
+    fn deadlines(&mut self, fabric: &Fabric) -> Option<(Time, Time, Time)> {
+        self.detector.as_ref()?;
+        let sent_at = self.oldest_sent_at(fabric)?;
+        let detector = self.detector.as_ref()?;
+        let may_probe = !self.is_probing & !self.is_ack_deferred;
+        let probe_at = select_unpredictable(may_probe, detector.probe_at(), Time::NEVER);
+        Some((sent_at, detector.lost_at(sent_at, fabric), probe_at))
+    }
+
+    #[cold]
+    fn take_out_overdue(&mut self, now: Time, fabric: &Fabric) -> (bool, Time) {
         let mut starts_round = false;
-        while let Some(sent_at) = self.oldest_sent_at() {
-            let lost_at = self.detector.lost_at(sent_at, window, fabric);
-            let probe_at = self.probe_at(window);
+        while let Some((sent_at, lost_at, probe_at)) = self.deadlines(fabric) {
             if lost_at.min(probe_at) > now {
                 return (starts_round, lost_at.min(probe_at));
             }
-            std::hint::cold_path();
             if lost_at <= now {
-                starts_round |= self.detector.on_loss(sent_at, now);
+                starts_round |= self.on_loss(sent_at, now);
             } else {
-                self.detector.on_probe();
+                self.detector.iter_mut().for_each(LossDetector::on_probe);
                 self.is_probing = true;
             }
-            self.lose_oldest();
+            self.lose_oldest(fabric);
         }
         (starts_round, Time::NEVER)
     }
 
+    /// Notes that the packet sent at `sent_at` is lost, and returns whether to tell the scheme. A
+    /// scheme is told of at most one loss in each round trip, as it is under go-back-N.
+    fn on_loss(&mut self, sent_at: Time, now: Time) -> bool {
+        let starts_round = sent_at >= self.reported_until;
+        if starts_round {
+            self.reported_until = now;
+        }
+        starts_round
+    }
+
     /// Marks the packets in flight that were sent by `time` as lost, and returns whether there were any.
-    pub fn lose_sent_by(&mut self, time: Time) -> bool {
+    pub fn lose_sent_by(&mut self, time: Time, fabric: &Fabric) -> bool {
         let before = self.in_flight;
-        while self.oldest_sent_at().is_some_and(|at| at <= time) {
-            self.lose_oldest();
+        while self.oldest_sent_at(fabric).is_some_and(|at| at <= time) {
+            self.lose_oldest(fabric);
         }
         self.in_flight < before
     }
 
     /// Marks the oldest packet in flight as lost.
-    fn lose_oldest(&mut self) {
-        let packet = self.oldest_in_flight().expect("a packet is in flight");
+    fn lose_oldest(&mut self, fabric: &Fabric) {
+        let packet = self.oldest_in_flight(fabric).expect("a packet is in flight");
         if packet.is_resent {
             self.resends.pop_front();
         } else {
@@ -276,14 +321,7 @@ impl Scoreboard {
 
     /// See [`LossDetector::expects_loss`].
     pub fn expects_loss(&self) -> bool {
-        self.detector.expects_loss()
-    }
-
-    /// Returns when the next tail loss probe is due.
-    #[inline(always)]
-    fn probe_at(&self, window: Duration) -> Time {
-        let may_probe = !self.is_probing && !self.is_ack_deferred;
-        if may_probe { self.detector.probe_at(window) } else { Time::NEVER }
+        self.detector.as_ref().is_some_and(LossDetector::expects_loss)
     }
 
     /// Counts every packet in flight as lost after an RTO, but remembers those that have arrived. Does
@@ -305,24 +343,26 @@ impl Scoreboard {
         self.clear_flight();
     }
 
-    /// Starts loading the oldest packets, which the next ACK will need, into the CPU cache.
+    /// Starts loading what every packet needs of the scoreboard into the CPU cache.
     #[inline(always)]
-    pub fn prefetch_oldest(&self) {
-        let (oldest, _) = self.packets.as_slices();
-        prefetch(&oldest[..oldest.len().min(PREFETCHED_PACKETS)]);
+    pub fn prefetch(&self) {
+        prefetch_lines(self, 0..3);
     }
 
-    /// Starts loading the place for the next packet into the CPU cache.
+    /// Starts loading the oldest packets, and the place for the next, into the CPU cache.
     #[inline(always)]
-    pub fn prefetch_newest(&self) {
+    pub fn prefetch_packets(&self) {
         let (older, newer) = self.packets.as_slices();
+        prefetch_start(older);
+        prefetch_start(&older[older.len().min(3)..]);
         let newest = if newer.is_empty() { older } else { newer };
-        prefetch_start(&newest[newest.len()..]);
+        prefetch_beyond(newest, 0);
+        prefetch_beyond(newest, 3);
     }
 
     /// Notes that no packet is in flight.
     fn clear_flight(&mut self) {
-        self.first_copies_from = self.packets.len();
+        self.first_copies_from = self.packets.len() as u32;
         self.resends.clear();
         self.oldest_sent_at = Time::NEVER;
         self.in_flight = Bytes::ZERO;
@@ -359,13 +399,13 @@ impl Scoreboard {
 
     /// Takes an acknowledged packet out of the packets in flight or lost. Returns its size, or zero
     /// if it had been acknowledged before.
+    #[inline(always)]
     fn count_arrival(&mut self, packet: SentPacket) -> Bytes {
         if packet.has_arrived {
             return Bytes::ZERO;
         }
-        if packet.sent_at == self.oldest_sent_at {
-            self.oldest_sent_at = Time::NEVER;
-        }
+        let is_oldest = packet.sent_at == self.oldest_sent_at;
+        self.oldest_sent_at = select_unpredictable(is_oldest, Time::NEVER, self.oldest_sent_at);
         if self.lost.is_empty() || !self.lost.remove(&packet.offset) {
             self.in_flight -= packet.span();
         }
@@ -374,23 +414,27 @@ impl Scoreboard {
 
     /// Returns when the oldest packet in flight was sent.
     #[inline(always)]
-    fn oldest_sent_at(&mut self) -> Option<Time> {
+    fn oldest_sent_at(&mut self, fabric: &Fabric) -> Option<Time> {
         if self.oldest_sent_at == Time::NEVER {
-            self.oldest_sent_at = self.oldest_in_flight()?.sent_at;
+            self.oldest_sent_at = self.oldest_in_flight(fabric)?.sent_at;
         }
         Some(self.oldest_sent_at)
     }
 
     /// Returns the oldest packet in flight, which is then the first of the first copies or of `resends`.
-    fn oldest_in_flight(&mut self) -> Option<SentPacket> {
-        let is_over = |it: &&SentPacket| it.has_arrived || it.is_resent || it.is_trimmed();
-        self.first_copies_from +=
-            self.packets.range(self.first_copies_from..).take_while(is_over).count();
-        let first_copy = self.packets.get(self.first_copies_from).copied();
+    #[inline(never)]
+    fn oldest_in_flight(&mut self, fabric: &Fabric) -> Option<SentPacket> {
+        let is_over = |it: &SentPacket| it.has_arrived | it.is_resent | it.is_trimmed();
+        let first_copy = loop {
+            match self.packets.get(self.first_copies_from as usize) {
+                Some(packet) if is_over(packet) => self.first_copies_from += 1,
+                first => break first.copied(),
+            }
+        };
         while let Some(&Resend { sent_at, offset, follows }) = self.resends.front()
             && first_copy.is_none_or(|it| follows < it.offset)
         {
-            match self.index_of(offset).map(|index| self.packets[index]) {
+            match self.index_of(offset, fabric.full_span()).map(|index| self.packets[index]) {
                 Some(it) if it.is_resent && !it.has_arrived && it.sent_at == sent_at => {
                     return Some(it);
                 }
@@ -400,10 +444,11 @@ impl Scoreboard {
         first_copy
     }
 
-    fn index_of(&self, offset: Bytes) -> Option<usize> {
+    #[inline(always)]
+    fn index_of(&self, offset: Bytes, full_span: Bytes) -> Option<usize> {
         // Only the last packet of a message is not full, so the index is nearly known.
         let distance = offset.0.checked_sub(self.packets.front()?.offset.0)?;
-        let guess = distance.div_ceil(self.full_span.0) as usize;
+        let guess = distance.div_ceil(full_span.0) as usize;
         let is_at = |&index: &usize| self.packets.get(index).is_some_and(|it| it.offset == offset);
         let search = || self.packets.binary_search_by_key(&offset, |packet| packet.offset).ok();
         (guess..guess + 2).find(is_at).or_else(search)
@@ -420,11 +465,11 @@ mod tests {
         let fabric = NodeHarness::host(&[], |_| {}).fabric;
         let paths = UnloadedPaths { base_rtt: fabric.base_rtt, has_link_loss: false };
         let mut scoreboard = Scoreboard::new(Priority::ROCE, paths, &fabric);
-        (0..5).for_each(|number| scoreboard.on_sent(time(number), SPAN * number, SPAN));
+        (0..5).for_each(|number| scoreboard.on_sent(time(number), SPAN * number, SPAN, &fabric));
         let starts_round = |scoreboard: &mut Scoreboard, number: u64, left: u64| {
             let rtt = Duration::from_micros(10);
-            let early = Some(SPAN * number);
-            assert_eq!(scoreboard.on_ack(time(left + 10), rtt, Bytes::ZERO, early), SPAN);
+            assert_eq!(scoreboard.on_ack(time(left + 10), rtt, Bytes::ZERO), Bytes::ZERO);
+            assert_eq!(scoreboard.on_early(SPAN * number, SPAN), SPAN);
             scoreboard.find_losses(time(left + 10), &fabric).0
         };
         assert!(starts_round(&mut scoreboard, 1, 1));
@@ -440,7 +485,7 @@ mod tests {
         // of them is a new loss.
         for at in [20, 21] {
             let offset = scoreboard.take_lost().unwrap();
-            scoreboard.on_sent(time(at), offset, SPAN);
+            scoreboard.on_sent(time(at), offset, SPAN, &fabric);
         }
         assert!(starts_round(&mut scoreboard, 2, 21));
     }

@@ -23,8 +23,7 @@ use crate::workload::{Message, ReadyMessage, Subscribers};
 
 /// The unfinished messages of one QP, and its offsets in them.
 ///
-/// The first cache line changes only from one message to the next. A packet in the middle of a
-/// message needs only the fields from `snd_una` on.
+/// A packet in the middle of a message needs only the fields from `oldest_end` on, and one of a burst only the last.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[repr(C)]
 pub(super) struct SendQueue {
@@ -33,26 +32,25 @@ pub(super) struct SendQueue {
     /// The index in `wqes` of the message that contains `snd_nxt`, or the length of `wqes` if
     /// everything has been sent.
     cursor: u32,
-    /// How many bytes of the stream the oldest message takes, or `u32::MAX` if that is more. It saves
-    /// most ACKs a look at that message.
-    oldest_span: u32,
     /// The offset at which the oldest message in `wqes` begins.
     head_offset: Bytes,
     /// The offset at which the newest message ends.
     tail_offset: Bytes,
     /// The sequence number that the next message will get.
     next_sequence: u64,
+    /// The offset at which the oldest message ends. It saves most ACKs a look at that message.
+    oldest_end: Bytes,
+    /// The end of the last message that was abandoned. The receiver must not wait for anything
+    /// before it.
+    abandoned_until: Bytes,
+    /// The offset at which the message at `cursor` ends, or `tail_offset` if everything has been sent.
+    cursor_end: Bytes,
+    /// The highest value that `snd_nxt` has gone back from. A packet below it is a retransmission.
+    went_back_from: Bytes,
     /// The first offset that has not been acknowledged.
     snd_una: Bytes,
     /// The offset of the next packet to send. Go-back-N moves it back to `snd_una`.
     snd_nxt: Bytes,
-    /// The highest value that `snd_nxt` has had. A packet below it is a retransmission.
-    snd_max: Bytes,
-    /// The offset at which the message at `cursor` ends, or `tail_offset` if everything has been sent.
-    cursor_end: Bytes,
-    /// The end of the last message that was abandoned. The receiver must not wait for anything
-    /// before it.
-    abandoned_until: Bytes,
 }
 
 /// A work queue entry (WQE): one message in a send queue.
@@ -83,6 +81,17 @@ pub(super) struct Segment {
     pub is_last: bool,
 }
 
+impl Segment {
+    /// Returns the packet at `offset`, in a message that ends at `message_end`.
+    #[inline(always)]
+    fn at(offset: Bytes, message_end: Bytes, is_resent: bool, fabric: &Fabric) -> Self {
+        let rest = message_end - offset;
+        let span = rest.min(fabric.full_span());
+        let payload = span - fabric.stream_overhead();
+        Self { offset, payload, span, is_resent, is_last: span == rest }
+    }
+}
+
 impl Wqe {
     /// Returns what the receiver needs to know in order to deliver this message.
     pub fn trailer(&self) -> MessageTrailer {
@@ -95,9 +104,9 @@ impl Wqe {
 }
 
 impl SendQueue {
-    /// The size of the fields that a packet in the middle of a message does not need.
+    /// Where the fields begin that a packet of a burst needs.
     #[cfg(test)]
-    pub const PER_MESSAGE_BYTES: usize = std::mem::offset_of!(Self, snd_una);
+    pub const BURST_OFFSET: usize = std::mem::offset_of!(Self, snd_nxt);
 
     pub fn post(
         &mut self,
@@ -110,7 +119,7 @@ impl SendQueue {
         self.tail_offset += fabric.stream_span(message.bytes);
 
         if self.wqes.is_empty() {
-            self.note_oldest_message(self.tail_offset);
+            self.oldest_end = self.tail_offset;
             // This returns to the start of the ring buffer, so that fewer cache lines are used.
             self.wqes.clear();
             // With a flow file, most QPs never hold two messages at once, so do not allocate room
@@ -175,7 +184,13 @@ impl SendQueue {
     /// Returns whether any packet has been sent and is not acknowledged. Unlike
     /// [`Self::in_flight`], this still counts the packets that were sent before the QP went back.
     pub fn awaits_ack(&self) -> bool {
-        self.snd_una < self.snd_max
+        self.snd_una < self.snd_max()
+    }
+
+    /// Returns the highest value that `snd_nxt` has had.
+    #[inline(always)]
+    fn snd_max(&self) -> Bytes {
+        self.snd_nxt.max(self.went_back_from)
     }
 
     pub fn snd_una(&self) -> Bytes {
@@ -199,40 +214,34 @@ impl SendQueue {
     /// Returns the packet at `snd_nxt`, and advances `snd_nxt`. [`Self::has_unsent`] must be true.
     #[inline(always)]
     pub fn take_segment(&mut self, fabric: &Fabric) -> Segment {
-        let segment = self.segment_at(self.snd_nxt, self.cursor_end, fabric);
+        let is_resent = self.snd_nxt < self.went_back_from;
+        let segment = Segment::at(self.snd_nxt, self.cursor_end, is_resent, fabric);
         self.snd_nxt += segment.span;
         if segment.is_last {
             std::hint::cold_path();
             self.move_cursor(self.cursor as usize + 1);
         }
-        self.snd_max = self.snd_max.max(self.snd_nxt);
         segment
     }
 
-    /// Returns the offset before which packets are ordinary: new, full, not the last of their message,
-    /// and with nothing for the receiver to skip.
+    /// Returns within how many bytes from `snd_nxt` the packets that start are ordinary: new, full, not the last
+    /// of their message, and with nothing for the receiver to skip.
     #[inline(always)]
-    pub fn end_of_ordinary_packets(&self, fabric: &Fabric) -> Bytes {
-        let is_ordinary = self.snd_nxt == self.snd_max && self.skip_to() == Bytes::ZERO;
-        if is_ordinary { self.cursor_end.saturating_sub(fabric.full_span()) } else { Bytes::ZERO }
+    pub fn ordinary_bytes(&self, fabric: &Fabric) -> Bytes {
+        let is_ordinary = self.snd_nxt >= self.went_back_from && self.skip_to() == Bytes::ZERO;
+        let end = self.cursor_end.saturating_sub(fabric.full_span());
+        if is_ordinary { end.saturating_sub(self.snd_nxt) } else { Bytes::ZERO }
     }
 
-    /// Does as [`Self::take_segment`] for an ordinary packet, and returns its offset.
+    /// Does as [`Self::take_segment`] for an ordinary packet, which takes `span` bytes, and returns its offset.
     #[inline(always)]
-    pub fn take_ordinary_packet(&mut self, fabric: &Fabric) -> Bytes {
-        self.snd_max += fabric.full_span();
-        if self.cursor_end.0 - self.snd_max.0 <= fabric.full_span().0 {
-            self.prefetch_for_last_packet();
-        }
-        std::mem::replace(&mut self.snd_nxt, self.snd_max)
+    pub fn take_ordinary_packet(&mut self, span: Bytes) -> Bytes {
+        let offset = self.snd_nxt;
+        self.snd_nxt += span;
+        offset
     }
 
-    /// Starts loading the message at the cursor, and the one after it, into the CPU cache.
-    #[cold]
-    fn prefetch_for_last_packet(&self) {
-        self.wqes.range(self.cursor as usize..).take(2).for_each(crate::prefetch::prefetch);
-    }
-
+    #[inline(never)]
     fn move_cursor(&mut self, index: usize) {
         self.cursor = index.try_into().expect("no memory holds 2³² messages");
         self.cursor_end = self.wqes.get(index).map_or(self.tail_offset, |wqe| wqe.end_offset);
@@ -248,7 +257,7 @@ impl SendQueue {
     /// Returns the packet at `offset` again, for selective repeat. That packet must not have been
     /// acknowledged.
     pub fn resend_segment(&self, offset: Bytes, fabric: &Fabric) -> Segment {
-        self.segment_at(offset, self.locate(offset).0.end_offset, fabric)
+        Segment::at(offset, self.locate(offset).0.end_offset, offset < self.snd_max(), fabric)
     }
 
     /// Returns the trailer of the message that ends at `end_offset`.
@@ -272,20 +281,11 @@ impl SendQueue {
         (&self.wqes[index], offset - message_start)
     }
 
-    /// Returns the packet at `offset`, in a message that ends at `message_end`.
-    #[inline(always)]
-    fn segment_at(&self, offset: Bytes, message_end: Bytes, fabric: &Fabric) -> Segment {
-        let rest = message_end - offset;
-        let span = rest.min(fabric.full_span());
-        let payload = span - fabric.stream_overhead();
-        Segment { offset, payload, span, is_resent: offset < self.snd_max, is_last: span == rest }
-    }
-
     /// Advances `snd_una` to the `offset` of a cumulative ACK, and returns how far it moved.
     #[inline(always)]
     pub fn acknowledge(&mut self, offset: Bytes, fabric: &Fabric) -> Bytes {
         let newly_acked = offset.saturating_sub(self.snd_una);
-        self.snd_una += newly_acked;
+        self.snd_una = self.snd_una.max(offset);
         if self.snd_nxt < self.snd_una {
             self.go_back(fabric);
         }
@@ -295,11 +295,7 @@ impl SendQueue {
     /// Returns false if [`Self::take_acked`] is sure to find nothing.
     #[inline(always)]
     pub fn may_have_acked_a_message(&self) -> bool {
-        self.snd_una.0 >= self.head_offset.0 + u64::from(self.oldest_span)
-    }
-
-    fn note_oldest_message(&mut self, end_offset: Bytes) {
-        self.oldest_span = (end_offset - self.head_offset).0.try_into().unwrap_or(u32::MAX);
+        self.snd_una >= self.oldest_end
     }
 
     /// Removes and returns the oldest message, if all of it has been acknowledged.
@@ -308,8 +304,7 @@ impl SendQueue {
         self.cursor -= 1;
         self.head_offset = wqe.end_offset;
         // The message at the cursor need not be read, because its end is known.
-        let next_end = if self.cursor == 0 { self.cursor_end } else { self.wqes[0].end_offset };
-        self.note_oldest_message(next_end);
+        self.oldest_end = if self.cursor == 0 { self.cursor_end } else { self.wqes[0].end_offset };
         Some(wqe)
     }
 
@@ -319,7 +314,8 @@ impl SendQueue {
         // A forged ACK can lie beyond what was sent, or in the middle of a packet. Move `snd_una`
         // back to the start of a packet that was sent, so that messages are still cut in the same
         // places.
-        self.snd_una = self.snd_una.min(self.snd_max);
+        self.went_back_from = self.snd_max();
+        self.snd_una = self.snd_una.min(self.went_back_from);
         self.move_cursor(self.wqes.partition_point(|wqe| wqe.end_offset <= self.snd_una));
         if (self.cursor as usize) < self.wqes.len() {
             let into_message = self.locate(self.snd_una).1;
@@ -340,7 +336,7 @@ impl SendQueue {
     /// numbers, so that no message is ever sent under two different numbers.
     pub fn abandon_oldest(&mut self, fabric: &Fabric) -> Option<Wqe> {
         self.abandoned_until = self.wqes.front()?.end_offset;
-        self.snd_max = self.snd_max.max(self.abandoned_until);
+        self.went_back_from = self.went_back_from.max(self.abandoned_until);
         self.acknowledge(self.abandoned_until, fabric);
         self.go_back(fabric);
         self.take_acked()
@@ -349,7 +345,8 @@ impl SendQueue {
     /// Checks that the offsets are in order, and that they agree with the messages in the queue.
     #[inline]
     pub fn check_invariants(&self, depth: CheckDepth) -> Checked {
-        let Self { head_offset, snd_una, snd_nxt, snd_max, tail_offset, .. } = *self;
+        let Self { head_offset, snd_una, snd_nxt, tail_offset, .. } = *self;
+        let snd_max = self.snd_max();
         invariant!(
             [head_offset, snd_una, snd_nxt, snd_max, tail_offset].is_sorted()
                 && self.wqes.is_empty() == (head_offset == tail_offset),

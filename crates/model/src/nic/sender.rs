@@ -8,15 +8,15 @@ mod hand_over;
 mod invariants;
 
 use std::num::NonZeroU64;
-use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::completion_queue::CompletionQueue;
+use super::prefetching::PREFETCHED_QPS;
 use super::qp::{QpAttrs, QueuePair, SendCounters};
-use super::scoreboard::Scoreboard;
+use super::ring::Ring;
 use super::tx_port::TxPort;
 use crate::context::Context;
 use crate::ecmp::{EntropyPicker, QpIdentity, QpPath};
@@ -24,17 +24,17 @@ use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId, Priority, QpId};
 use crate::message::ChannelKind;
 use crate::packet::{Kind, Packet};
-use crate::prefetch::{prefetch, prefetch_lines, prefetch_start};
+use crate::prefetch::{prefetch, prefetch_start};
 use crate::record::{Ending, Waiting};
 use crate::settings::{QpCount, Recovery};
 use crate::timer_queue::QpTimerQueue;
 use crate::topology::Routes;
-use crate::units::Time;
+use crate::units::{Bytes, Duration, Time};
 use crate::verbs::WorkRequest;
 use crate::workload::{Message, ReadyMessage};
 
 /// The pointers to at most this many QPs are prefetched before a NIC runs.
-const PREFETCHED_POINTERS: usize = 32;
+const PREFETCHED_POINTERS: usize = 64;
 
 /// All the QPs on which one NIC sends.
 ///
@@ -48,12 +48,14 @@ pub(super) struct Sender {
     qps: Vec<Option<Box<QueuePair>>>,
     /// The id of the first QP. It is 0 unless the NIC has restarted.
     pub first_id: u32,
-    /// The priority of the QP that sent last, whose queue at the port is prefetched too.
-    pub recent_priority: Priority,
     /// Whether QPs have scoreboards or sprayers, which are then worth prefetching.
     pub has_options: bool,
-    /// A bit for each of the last eight turns, which is set if its QP needed all its state to send.
-    recent_needs: u8,
+    /// Whether most packets are expected to be sent in bursts.
+    pub has_bursts: bool,
+    /// See [`crate::settings::NicSettings::sprays_over_ports`].
+    pub sprays_over_ports: bool,
+    /// Whether the NIC's ACKs join the queue of their priority without a delay.
+    pub answers_plainly: bool,
     pub counters: SendCounters,
     pub completion_queue: CompletionQueue,
     /// When to look again at each QP that cannot send yet, because of its pacer or another timer.
@@ -87,13 +89,15 @@ struct QpPool {
 
 impl Sender {
     pub fn new(fabric: &Fabric, id: NodeId) -> Self {
+        let nic = &fabric.settings.nic;
         let has_choice = EntropyPicker::needs_routes(id, &fabric.topology);
         Self {
             qps: Vec::new(),
             first_id: 0,
-            recent_priority: Priority::ROCE,
-            recent_needs: 0,
-            has_options: fabric.settings.nic.recovery == Recovery::SelectiveRepeat,
+            has_options: nic.recovery == Recovery::SelectiveRepeat,
+            has_bursts: nic.recovery == Recovery::GoBackN && !fabric.needs.depends_on_prompt_acks(),
+            sprays_over_ports: nic.sprays_over_ports(),
+            answers_plainly: nic.reaction == Duration::ZERO && !nic.acks_ignore_pause,
             completion_queue: CompletionQueue::new(),
             pacing_timers: QpTimerQueue::default(),
             rto_timers: QpTimerQueue::default(),
@@ -110,81 +114,53 @@ impl Sender {
     /// Prefetches the pacing timers and the pointers to the first QPs into the CPU's cache.
     #[inline(always)]
     pub fn prefetch_tables(&self) {
-        prefetch(&self.qps[..self.qps.len().min(PREFETCHED_POINTERS)]);
+        prefetch_start(&self.qps);
+        if self.qps.len() > 1 {
+            prefetch(&self.qps[..self.qps.len().min(PREFETCHED_POINTERS)]);
+        }
         self.pacing_timers.prefetch();
     }
 
-    /// Prefetches these cache `lines` of the QP `id`, if that is open.
+    /// Prefetches for the QPs that are `waiting` at a port, if they are too many for that to have been done
+    /// before the NIC ran.
     #[inline(always)]
-    pub fn prefetch_qp(&self, id: QpId, lines: Range<usize>) {
-        if let Some(qp) = self.qp(id) {
-            prefetch_lines(qp, lines);
+    fn prefetch_coming_turns(&self, waiting: &Ring<QpId>) {
+        if waiting.len() >= PREFETCHED_QPS {
+            self.prefetch_turns_of_many(waiting);
         }
     }
 
-    /// Prefetches what the QP `id` needs for its turn. Each `step`, from 0 to 2, follows the pointers that
-    /// the one before has loaded. Only a NIC that [`Self::has_options`] needs more than the first.
-    #[inline(always)]
-    pub fn prefetch_turn(&self, id: Option<QpId>, step: usize) {
-        let Some(qp) = id.and_then(|id| self.qp(id)) else { return };
-        match step {
-            0 if self.recent_needs != 0 => prefetch_lines(qp, QueuePair::ACK_LINES),
-            0 => prefetch_lines(qp, QueuePair::SENDING_LINES),
-            1 => qp.prefetch_options(),
-            _ => _ = qp.scoreboard().map(Scoreboard::prefetch_newest),
+    #[inline(never)]
+    fn prefetch_turns_of_many(&self, waiting: &Ring<QpId>) {
+        let qp = |others| self.qp(*waiting.get(others)?);
+        if self.has_bursts {
+            qp(PREFETCHED_QPS - 1).map(QueuePair::prefetch_burst);
+            qp(4).filter(|it| !it.has_burst()).map(QueuePair::prefetch_all);
+        } else {
+            qp(PREFETCHED_QPS - 1).map(QueuePair::prefetch_all);
         }
-    }
-
-    /// Prefetches for the QPs that wait at a port, unless they are so few that this was done before the NIC ran.
-    #[inline(always)]
-    pub fn prefetch_coming_turns(&self, tx_port: &TxPort) {
-        let waiting = |others| tx_port.waiting_qp(self.recent_priority, others);
-        if let last @ Some(_) = waiting(super::PREFETCHED_QPS - 1) {
-            self.prefetch_turn(last, 0);
-            if self.has_options {
-                self.prefetch_turn(waiting(4), 1);
-                self.prefetch_turn(waiting(2), 2);
-            }
-        }
-    }
-
-    /// Follows [`Self::prefetch_qp`] for an ACK. `step` 0 loads the QP's scoreboard and sprayer, and step 1
-    /// the packets in the scoreboard.
-    #[inline(always)]
-    pub fn prefetch_options(&self, id: QpId, step: usize) {
-        match self.qp(id) {
-            Some(qp) if step == 0 => qp.prefetch_options(),
-            qp => _ = qp.and_then(QueuePair::scoreboard).map(Scoreboard::prefetch_oldest),
+        if self.has_options {
+            qp(4).map(QueuePair::prefetch_options);
+            qp(2).map(QueuePair::prefetch_sent_packets);
         }
     }
 
     #[inline(always)]
-    fn qp(&self, id: QpId) -> Option<&QueuePair> {
+    pub fn qp(&self, id: QpId) -> Option<&QueuePair> {
         self.qps.get(id.index_from(self.first_id))?.as_deref()
     }
 
-    /// Prefetches what the end of a message needs, if `packet` is its last or the reply to that.
+    /// Prefetches what the end of a message needs.
     #[inline(always)]
-    pub fn prefetch_completion(&self, packet: &Packet) {
+    pub fn prefetch_completion(&self) {
         prefetch_start(&self.completion_queue);
         prefetch(&self.pools);
-        if packet.kind == Kind::Ack
-            && let Some(qp) = self.qp(packet.qp)
-        {
-            qp.prefetch_oldest_message();
-        }
     }
 
-    /// Returns the QP whose pacing timer is next.
+    /// Calls `visit` with most of the first few QPs whose pacing timers expire before `until`.
     #[inline(always)]
-    pub fn next_paced_qp(&self) -> Option<QpId> {
-        self.pacing_timers.iter().next()
-    }
-
-    /// Returns most of the first few QPs whose pacing timers expire before `until`.
-    #[inline(always)]
-    pub fn paced_qps_before(&self, until: Time) -> impl Iterator<Item = QpId> {
-        self.pacing_timers.some_before(until)
+    pub fn paced_qps_before(&self, until: Time, visit: impl FnMut(QpId)) {
+        self.pacing_timers.some_before(until, visit);
     }
 
     pub fn is_busy(&self) -> bool {
@@ -194,6 +170,11 @@ impl Sender {
     #[inline(always)]
     pub fn next_timer(&self) -> Time {
         self.pacing_timers.next_time().min(self.rto_timers.next_time())
+    }
+
+    #[inline(always)]
+    pub fn next_pacing_timer(&self) -> Time {
+        self.pacing_timers.next_time()
     }
 
     #[inline(always)]
@@ -214,7 +195,10 @@ impl Sender {
             None => self.qp_for(&ready.message, ready.channel, cx),
         };
         let qp = self.qps[id.index_from(self.first_id)].as_mut().expect("the QP is open");
-        prefetch_lines(&**qp, QueuePair::POSTING_LINES);
+        qp.prefetch_all();
+        if qp.attrs.kind != ChannelKind::ClearToSend {
+            tx_ports.iter_mut().for_each(|tx_port| tx_port.make_usual(qp.attrs.priority));
+        }
         self.busy_qps += usize::from(qp.is_idle());
         qp.note_change(&mut self.unchecked);
         qp.post(ready, work_request, cx);
@@ -231,7 +215,6 @@ impl Sender {
     }
 
     /// Passes an ACK, a NAK, a CNP or a grant that has arrived on `port` to its QP.
-    #[inline(always)]
     pub fn on_reply(
         &mut self,
         port: PortId,
@@ -239,8 +222,8 @@ impl Sender {
         tx_ports: &mut [TxPort],
         cx: &mut Context<'_>,
     ) {
-        if tx_ports.len() > 1 && matches!(reply.kind, Kind::Ack | Kind::TrimNack) {
-            tx_ports[port.index()].silences.end(reply.src);
+        if matches!(reply.kind, Kind::Ack | Kind::TrimNack) {
+            end_silence(&mut tx_ports[port.index()], reply);
         }
         self.update(reply.qp, tx_ports, cx, |qp, tx_ports, cq, cx| {
             if qp.is_answer_to_search(reply, cx) {
@@ -253,21 +236,97 @@ impl Sender {
         });
     }
 
+    /// Does as [`Self::on_reply`] for an ACK without an extension, and frees it. Returns the port of its QP.
+    #[inline(always)]
+    pub fn on_ack(
+        &mut self,
+        port: PortId,
+        ack: Box<Packet>,
+        tx_ports: &mut [TxPort],
+        cx: &mut Context<'_>,
+    ) -> PortId {
+        let qp_port = match self.qps.get_mut(ack.qp.index_from(self.first_id)) {
+            Some(Some(qp)) if !qp.has_options => {
+                qp.note_change(&mut self.unchecked);
+                let (qp_port, has_ended) =
+                    qp.take_ack::<false>(port, &ack, tx_ports, &mut self.pacing_timers, cx);
+                if let Some(newly_acked) = has_ended {
+                    self.complete_acked(ack.qp, newly_acked, tx_ports, cx);
+                }
+                qp_port
+            }
+            _ => self.on_ack_with_options(port, &ack, tx_ports, cx),
+        };
+        cx.out.packet_pool.recycle_plain(ack);
+        qp_port
+    }
+
+    #[inline(never)]
+    fn on_ack_with_options(
+        &mut self,
+        port: PortId,
+        ack: &Packet,
+        tx_ports: &mut [TxPort],
+        cx: &mut Context<'_>,
+    ) -> PortId {
+        end_silence(&mut tx_ports[port.index()], ack);
+        let Some(Some(qp)) = self.qps.get_mut(ack.qp.index_from(self.first_id)) else {
+            return port;
+        };
+        qp.note_change(&mut self.unchecked);
+        let (qp_port, has_ended) =
+            qp.take_ack::<true>(port, ack, tx_ports, &mut self.pacing_timers, cx);
+        if let Some(newly_acked) = has_ended {
+            self.complete_acked(ack.qp, newly_acked, tx_ports, cx);
+        }
+        qp_port
+    }
+
+    #[cold]
+    fn complete_acked(
+        &mut self,
+        id: QpId,
+        newly_acked: Bytes,
+        tx_ports: &mut [TxPort],
+        cx: &mut Context<'_>,
+    ) {
+        self.update(id, tx_ports, cx, |qp, _, cq, cx| {
+            qp.complete_acked(newly_acked, cq, cx);
+            qp.record_samples(cx);
+        });
+    }
+
     /// Runs the pacing timers and the RTO timers that are due.
     #[inline(never)]
     pub fn on_timer(&mut self, tx_ports: &mut [TxPort], cx: &mut Context<'_>) {
+        self.run_pacing_timers(tx_ports, cx);
+        if self.rto_timers.next_time() <= cx.now {
+            self.run_rto_timers(tx_ports, cx);
+        }
+    }
+
+    /// Runs the pacing timers that are due. If there is just one, this returns the port of its QP.
+    #[inline(always)]
+    pub fn run_pacing_timers(
+        &mut self,
+        tx_ports: &mut [TxPort],
+        cx: &mut Context<'_>,
+    ) -> Option<PortId> {
+        let (mut port, mut count) = (PortId(0), 0);
         while let Some(id) = self.pacing_timers.take_due(cx.now) {
-            self.prefetch_turn(self.next_paced_qp(), 0);
+            count += 1;
+            if self.qps.len() > PREFETCHED_QPS {
+                self.qp(self.pacing_timers.next_id()).map(QueuePair::prefetch_all);
+            }
             if let Some(qp) = &mut self.qps[id.index_from(self.first_id)]
                 && qp.pacing_timer_at == cx.now
             {
                 qp.pacing_timer_at = Time::NEVER;
                 qp.schedule(tx_ports, &mut self.pacing_timers, cx);
+                port = qp.attrs.port;
             }
         }
-        if self.rto_timers.next_time() <= cx.now {
-            self.run_rto_timers(tx_ports, cx);
-        }
+        (count == 1).then_some(port)
     }
 
     #[cold]
@@ -289,33 +348,70 @@ impl Sender {
         }
     }
 
-    /// Sends one packet of the QP `id`, which its idle port has just dequeued. The QP's limits may
-    /// have tightened while it waited, in which case it sends nothing and is scheduled again.
+    /// Sends one packet of the QP `id`, which the idle port at this index has just dequeued. The QP's limits may
+    /// have tightened while it waited, in which case it sends nothing and is scheduled again. If the packet
+    /// is in a burst, the port may go on sending before the time `until`.
     #[inline(always)]
-    pub fn send_from(&mut self, id: QpId, tx_ports: &mut [TxPort], cx: &mut Context<'_>) {
+    pub fn send_from(
+        &mut self,
+        id: QpId,
+        (tx_ports, port): (&mut [TxPort], usize),
+        until: Time,
+        cx: &mut Context<'_>,
+    ) {
+        self.prefetch_coming_turns(tx_ports[port].usual_qps());
         let Some(qp) = &mut self.qps[id.index_from(self.first_id)] else { return };
+        if qp.is_in_burst(cx.now) {
+            return self.send_bursts(id, &mut tx_ports[port], until, cx);
+        }
         qp.note_change(&mut self.unchecked);
-        self.recent_priority = qp.attrs.priority;
-        self.recent_needs = self.recent_needs << 1 | u8::from(qp.sends_with_all_its_state());
         qp.take_turn(tx_ports, &mut self.counters, &mut self.pacing_timers, cx);
     }
 
-    /// Does all that the timer of `tx_port` would, if that is to send a packet of a burst, and returns
-    /// whether it has.
-    #[inline(always)]
-    pub fn try_continue_burst(&mut self, tx_port: &mut TxPort, cx: &mut Context<'_>) -> bool {
-        let Some(id) = tx_port.undisputed_qp() else { return false };
-        let at = tx_port.link.free_at();
-        let qp = self.qps[id.index_from(self.first_id)].as_deref_mut();
-        let Some(qp) = qp.filter(|qp| qp.is_in_burst(at)) else { return false };
-        cx.move_to(at);
-        tx_port.link.wake();
-        tx_port.dequeue_undisputed_qp(qp.attrs.priority, cx);
-        qp.note_change(&mut self.unchecked);
-        qp.continue_burst(tx_port, &mut self.counters, cx);
-        tx_port.link.set_wake();
-        self.prefetch_coming_turns(tx_port);
-        true
+    /// Sends a packet of the burst of the QP `id`, which `tx_port` has just dequeued. The port then goes on with
+    /// the round robin until the time `until`, for as long as each QP in turn is in a burst.
+    #[inline(never)]
+    fn send_bursts(
+        &mut self,
+        mut id: QpId,
+        tx_port: &mut TxPort,
+        until: Time,
+        cx: &mut Context<'_>,
+    ) {
+        let cx = &mut Context { out: cx.out, ..*cx };
+        let (qps, first_id) = (&mut self.qps[..], self.first_id);
+        let mut qp = qps[id.index_from(first_id)].as_deref_mut().expect("the QP is open");
+        let (link, waiting, is_undisputed) = tx_port.round_robin(qp.attrs.priority);
+        let until = if is_undisputed { until.min(self.pacing_timers.next_time()) } else { cx.now };
+        let (priority, mut packets) = (qp.attrs.priority, 0);
+        loop {
+            qp.note_change(&mut self.unchecked);
+            let packet = qp.continue_burst(cx);
+            link.transmit(cx.out.packet_pool.allocate(packet, cx.fabric.needs.telemetry), cx);
+            packets += 1;
+            cx.now = link.free_at();
+            if cx.now >= until {
+                break;
+            }
+            if let Some(&next) = waiting.get(0) {
+                if let Some(Some(coming)) =
+                    waiting.get(PREFETCHED_QPS - 1).and_then(|it| qps.get(it.index_from(first_id)))
+                {
+                    coming.prefetch_burst();
+                }
+                match qps[next.index_from(first_id)].as_deref_mut() {
+                    Some(other) if other.is_in_burst(cx.now) => qp = other,
+                    _ => break,
+                }
+                waiting.rotate(id);
+                id = next;
+            } else if !qp.is_in_burst(cx.now) {
+                break;
+            }
+        }
+        waiting.push(id);
+        link.backlog.insert(priority);
+        self.counters.new_payload += cx.fabric.settings.packet.payload * packets;
     }
 
     /// Moves the QPs of unusable ports to other ports. The caller must have cleared the queues of
@@ -383,6 +479,7 @@ impl Sender {
         // restarted.
         let Some(Some(qp)) = self.qps.get_mut(id.index_from(self.first_id)) else { return };
         let was_busy = !qp.is_idle();
+        qp.end_burst();
         qp.note_change(&mut self.unchecked);
         change(qp, tx_ports, &mut self.completion_queue, cx);
         if !qp.is_idle() {
@@ -480,5 +577,13 @@ impl Sender {
         }
         self.qps.push(Some(Box::new(qp)));
         id
+    }
+}
+
+/// Notes that the sender of a `reply` has answered on this port.
+#[inline(always)]
+fn end_silence(tx_port: &mut TxPort, reply: &Packet) {
+    if tx_port.has_silences() {
+        tx_port.edit_silences(|silences| silences.end(reply.src));
     }
 }

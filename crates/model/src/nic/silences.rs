@@ -25,26 +25,18 @@ struct Silence {
 }
 
 impl Silences {
-    #[inline(always)]
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
     /// Returns how long `dst` has been silent, or zero if that is less than `patience`.
-    #[inline(always)]
     pub fn silent_for(&self, dst: NodeId, patience: Duration, now: Time) -> Duration {
-        if self.is_empty() { Duration::ZERO } else { self.look_up(dst, patience, now) }
-    }
-
-    #[cold]
-    fn look_up(&self, dst: NodeId, patience: Duration, now: Time) -> Duration {
         let silent_for = self.0.get(&dst).map(|it| now - it.first_probe_at);
         silent_for.filter(|&it| it >= patience).unwrap_or_default()
     }
 
     /// Returns whether to probe `dst` now, and if so notes the probe. Probes are at least `patience`
     /// apart. The first is sent only if the port `is_suspected`.
-    #[inline]
     pub fn take_probe(
         &mut self,
         dst: NodeId,
@@ -69,8 +61,6 @@ impl Silences {
 
     /// Notes that `dst` has answered on this port.
     pub fn end(&mut self, dst: NodeId) {
-        if !self.0.is_empty() {
-            self.0.remove(&dst);
-        }
+        self.0.remove(&dst);
     }
 }

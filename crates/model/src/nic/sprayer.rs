@@ -4,8 +4,6 @@
 //! all of them. An entropy value names a path only within one plane, so each port has a `path_selector`
 //! and a range of values of its own. Each packet takes the port on which it can start first.
 
-use std::hint::select_unpredictable;
-
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -15,15 +13,16 @@ use crate::context::Context;
 use crate::ids::{NodeId, PortId, Priority, QpId};
 use crate::invariants::{Checked, invariant};
 use crate::schemes::{AnyState, SendLimits};
-use crate::units::{Duration, Rate, Time};
+use crate::units::{Bytes, Duration, Rate, Time};
 
 /// The ports and paths of one QP whose packets each have an entropy value of their own.
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[repr(align(64))]
 pub(super) struct Sprayer {
     /// If there is only one, it stands for whichever port the QP is on.
     ports: SmallVec<[SprayedPort; 2]>,
     /// The index of the port that is first in turn, among those that are equally good.
-    next: usize,
+    next: u16,
     /// Whether the QP has lost a packet without a trace, and has not yet probed its ports for that.
     pub suspects_a_port: bool,
     /// When the QP last sent probes that overtake data, and whether it has yet to act on their answers.
@@ -45,11 +44,12 @@ pub(super) struct UnexplainedLoss {
 struct SprayedPort {
     port: PortId,
     selector: PathSelector,
-    rate: Rate,
     /// How long a full packet takes on this port.
     turn: Duration,
-    /// When the QP last sent data on this port.
-    used_at: Option<Time>,
+    /// The [`Sprayer::slack`] of a full packet.
+    slack: Duration,
+    /// When the QP last sent data on this port, or [`Time::NEVER`].
+    used_at: Time,
 }
 
 /// What [`Sprayer::choose_port`] judges the ports by.
@@ -63,20 +63,21 @@ struct Choice {
 }
 
 impl Choice {
-    /// Returns the criteria, most important first. They are packed into integers, to be compared with few
-    /// branches.
-    #[inline(always)]
-    fn cost(&self, sprayed: &SprayedPort, tx_ports: &[TxPort]) -> (u128, u128) {
+    /// Returns the criteria that count first. They are zero unless the port is down or has silences.
+    fn ailments(&self, sprayed: &SprayedPort, tx_ports: &[TxPort]) -> (bool, Duration) {
         let tx_port = &tx_ports[sprayed.port.index()];
+        (!tx_port.link.is_usable(), tx_port.silent_for(self.dst, self.patience, self.now))
+    }
+
+    /// Returns the other criteria. They are packed into an integer, to be compared without branches.
+    #[inline(always)]
+    fn wait(&self, sprayed: &SprayedPort, tx_port: &TxPort) -> u128 {
         let queued = sprayed.turn * tx_port.waiting_qps(self.priority) as u64;
-        let silent_for = tx_port.silences.silent_for(self.dst, self.patience, self.now);
         let start = (tx_port.link.free_at().max(self.now) + queued).max(self.earliest);
-        let mut health = u128::from(!tx_port.link.is_usable());
-        health = health << u64::BITS | u128::from(silent_for.as_picos());
-        let mut wait = u128::from(tx_port.link.is_blocked(self.priority));
-        wait = wait << u64::BITS | u128::from(start.elapsed().as_picos());
-        let reuses = self.follows_acks && sprayed.selector.has_value_to_reuse();
-        (health, wait << 1 | u128::from(!reuses))
+        let reuses = self.follows_acks & sprayed.selector.has_value_to_reuse();
+        let is_blocked = u128::from(tx_port.link.is_blocked(self.priority));
+        (is_blocked << u64::BITS | u128::from(start.elapsed().as_picos())) << 1
+            | u128::from(!reuses)
     }
 }
 
@@ -88,7 +89,7 @@ impl Sprayer {
             true => SmallVec::<[_; 8]>::from_iter(cx.fabric.topology.ports_towards(cx.node, dst)),
             false => SmallVec::from_slice(&[port]),
         };
-        let next = ports.iter().position(|&it| it == port).unwrap_or_default();
+        let next = ports.iter().position(|&it| it == port).unwrap_or_default() as u16;
         let links = cx.fabric.topology.ports(cx.node);
         let turn =
             |port: PortId| links[port.index()].cable.rate.byte_time().times(cx.fabric.full_span());
@@ -97,12 +98,12 @@ impl Sprayer {
             .map(|port| SprayedPort {
                 port,
                 selector: selector.clone(),
-                rate: links[port.index()].cable.rate,
                 turn: turn(port),
-                used_at: None,
+                slack: Duration::ZERO,
+                used_at: Time::NEVER,
             })
             .collect();
-        Some(Self {
+        let mut sprayer = Self {
             ports,
             next,
             suspects_a_port: false,
@@ -110,7 +111,18 @@ impl Sprayer {
             left_dead_port_at: None,
             unexplained_loss: None,
             awaits_probes: false,
-        })
+        };
+        for index in 0..sprayer.ports.len() {
+            let port = sprayer.ports[index].port;
+            sprayer.ports[index].slack = sprayer.work_out_slack(port, cx.fabric.full_frame(), cx);
+        }
+        Some(sprayer)
+    }
+
+    /// Returns whether the QP neither awaits the answers to probes nor has a loss to explain.
+    #[inline(always)]
+    pub fn is_at_ease(&self) -> bool {
+        !self.awaits_probes && self.unexplained_loss.is_none()
     }
 
     #[inline(always)]
@@ -124,16 +136,23 @@ impl Sprayer {
 
     /// Returns when the QP last sent data on `port`.
     pub fn used_at(&self, port: PortId) -> Option<Time> {
-        self.ports[self.index_of(port)].used_at
+        Some(self.ports[self.index_of(port)].used_at).filter(|&at| at != Time::NEVER)
     }
 
-    /// Returns the rate of `port`.
+    /// Returns how much longer a `frame` takes on `port` than at the rate of all the QP's ports together.
     #[inline(always)]
-    pub fn rate_of(&self, port: PortId, cx: &Context<'_>) -> Rate {
+    pub fn slack(&self, port: PortId, frame: Bytes, cx: &Context<'_>) -> Duration {
         match &self.ports[self.index_of(port)] {
-            own if own.port == port => own.rate,
-            _ => cx.fabric.topology.ports(cx.node)[port.index()].cable.rate,
+            own if own.port == port && frame == cx.fabric.full_frame() => own.slack,
+            _ => self.work_out_slack(port, frame, cx),
         }
+    }
+
+    #[cold]
+    fn work_out_slack(&self, port: PortId, frame: Bytes, cx: &Context<'_>) -> Duration {
+        let time_at = |rate: Rate| cx.fabric.settings.packet.time_on_link(frame, rate.byte_time());
+        let own = cx.fabric.topology.ports(cx.node)[port.index()].cable.rate;
+        time_at(own).saturating_sub(time_at(self.line_rate(cx).unwrap_or(own)))
     }
 
     /// Returns the rate of all the QP's ports together, if it has several.
@@ -148,6 +167,7 @@ impl Sprayer {
     ///
     /// Among ports that are free, one goes first that has an entropy value to reuse. Such a value has
     /// come back unmarked, so a congested plane loses its share, just as a congested path does.
+    #[inline(always)]
     pub fn choose_port(
         &self,
         (dst, priority): (NodeId, Priority),
@@ -160,27 +180,44 @@ impl Sprayer {
         // A receiver that grants credit paces the links that a QP has lately used, so those must be all.
         let follows_acks = cx.fabric.needs.granting.is_none();
         let choice = Choice { dst, priority, earliest, patience, follows_acks, now: cx.now };
-        if let [a, b] = &self.ports[..] {
-            let (first, other) = select_unpredictable(self.next == 0, (a, b), (b, a));
-            let is_better = choice.cost(other, tx_ports) < choice.cost(first, tx_ports);
-            return select_unpredictable(is_better, other.port, first.port);
+        let is_well = |it: &TxPort| it.link.is_usable() & !it.has_silences();
+        if let ([a, b], [port_a, port_b]) = (&self.ports[..], tx_ports)
+            && is_well(port_a) & is_well(port_b)
+            && (a.port, b.port) == (PortId(0), PortId(1))
+        {
+            // The port that is first in turn wins a tie.
+            let is_second = choice.wait(b, port_b) < choice.wait(a, port_a) + u128::from(self.next);
+            return PortId(is_second.into());
         }
-        let in_turn = self.ports[self.next..].iter().chain(&self.ports[..self.next]);
-        in_turn.min_by_key(|it| choice.cost(it, tx_ports)).expect("a QP has a port").port
+        self.choose_among_any(&choice, tx_ports)
+    }
+
+    #[inline(never)]
+    fn choose_among_any(&self, choice: &Choice, tx_ports: &[TxPort]) -> PortId {
+        let (later, first) = self.ports.split_at(self.next.into());
+        let wait = |it: &SprayedPort| choice.wait(it, &tx_ports[it.port.index()]);
+        let in_turn = first.iter().chain(later);
+        let best = match tx_ports.iter().all(|it| it.link.is_usable() && !it.has_silences()) {
+            true => in_turn.min_by_key(|it| wait(it)),
+            false => in_turn.min_by_key(|it| (choice.ailments(it, tx_ports), wait(it))),
+        };
+        best.expect("a QP has a port").port
     }
 
     /// Returns the entropy value of a packet that leaves by `port`, if the QP's values begin at `first`.
-    #[inline(never)]
+    #[inline(always)]
     pub fn next_entropy(&mut self, port: PortId, first: u16, cx: &Context<'_>) -> u16 {
         let index = self.index_of(port);
-        self.next = if index + 1 < self.ports.len() { index + 1 } else { 0 };
+        self.next = if index + 1 < self.ports.len() { index as u16 + 1 } else { 0 };
         let offset = (index as u32).wrapping_mul(cx.fabric.settings.nic.entropy_values);
-        self.ports[index].used_at = Some(cx.now);
-        self.ports[index].selector.next_entropy(first.wrapping_add(offset as u16), cx)
+        let sprayed = &mut self.ports[index];
+        sprayed.used_at = cx.now;
+        sprayed.selector.next_entropy(first.wrapping_add(offset as u16), cx)
     }
 
     /// Returns the selector that must hear of a reply which has arrived on `port`. A reply stays in the
     /// plane of its packet.
+    #[inline(always)]
     pub fn selector_of(&mut self, port: PortId) -> &mut PathSelector {
         let index = self.index_of(port);
         &mut self.ports[index].selector
@@ -200,7 +237,7 @@ impl Sprayer {
     }
 
     pub fn check_invariants(&self) -> Checked {
-        invariant!(self.next < self.ports.len(), "has lost its turn among its ports");
+        invariant!(usize::from(self.next) < self.ports.len(), "has lost its turn among its ports");
         self.ports.iter().try_for_each(|it| it.selector.check_invariants())
     }
 }

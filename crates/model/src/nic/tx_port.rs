@@ -4,26 +4,43 @@
 //! turns. Urgent packets, and the QPs that make them, go before all priorities.
 
 use std::collections::VecDeque;
+use std::hint::cold_path;
 
 use serde::{Deserialize, Serialize};
 
 use super::qp::QpAttrs;
+use super::ring::Ring;
 use super::silences::Silences;
 use crate::context::Context;
-use crate::ids::{Priority, PrioritySet, QpId};
+use crate::ids::{NodeId, Priority, PrioritySet, QpId};
 use crate::packet::{Kind, Packet};
 use crate::port::Port;
-use crate::prefetch::{prefetch, prefetch_start};
-use crate::units::Time;
+use crate::record::PortTotals;
+use crate::units::{Duration, Time};
 
-/// One port of a NIC, with its transmit queues.
+/// One port of a NIC, with its transmit queues. What an ordinary packet needs besides the link fills one
+/// cache line.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(C)]
 pub(super) struct TxPort {
     pub link: Port,
-    /// Only a NIC that sprays over several ports reads this.
-    pub silences: Silences,
+    /// The queue of `usual_priority`.
+    usual: TxQueue,
+    /// The priority of the QP that was opened last.
+    usual_priority: Priority,
+    has_silences: bool,
+    /// The packets of `usual_priority` that have arrived out of order, and that the link has yet to count.
+    out_of_order: u32,
+    cold: Box<ColdState>,
+}
+
+/// The part of a [`TxPort`] that an ordinary packet does not touch.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+struct ColdState {
+    /// The place of the usual priority is empty.
     queues: [TxQueue; Priority::COUNT],
+    /// Only a NIC that sprays over several ports has any.
+    silences: Silences,
     /// The ACKs and NAKs that go before all other packets and ignore PFC. It is empty unless
     /// `nic.acks_ignore_pause` is set.
     unpausable_acks: VecDeque<Box<Packet>>,
@@ -35,12 +52,18 @@ pub(super) struct TxPort {
 
 /// What waits to be sent at one priority.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-#[repr(align(64))]
 struct TxQueue {
     /// Packets that are already made: ACKs, NAKs, CNPs, credit requests, grants and probes.
-    replies: VecDeque<Box<Packet>>,
+    replies: Ring<Option<Box<Packet>>>,
     /// The QPs that may send, in round-robin order. A QP makes its packet only when its turn comes.
-    qps: VecDeque<QpId>,
+    qps: Ring<QpId>,
+}
+
+impl TxQueue {
+    #[inline(always)]
+    fn is_empty(&self) -> bool {
+        self.replies.is_empty() & self.qps.is_empty()
+    }
 }
 
 /// What a port should send next: a packet that is already made, or the next packet of a QP.
@@ -53,50 +76,68 @@ impl TxPort {
     pub fn new(link: Port) -> Self {
         Self {
             link,
-            unpausable_acks: VecDeque::new(),
-            urgent_qps: VecDeque::new(),
-            control_sent: 0,
-            queues: Default::default(),
-            silences: Silences::default(),
+            usual: TxQueue::default(),
+            usual_priority: Priority::ROCE,
+            has_silences: false,
+            out_of_order: 0,
+            cold: Box::default(),
         }
     }
 
-    /// See [`crate::Node::prefetch`].
     #[inline(always)]
-    pub fn prefetch(&self, step: usize, priority: Priority) {
-        let queue = &self.queues[priority.index()];
-        match step {
-            1 => {
-                prefetch(&self.link);
-                prefetch(queue);
-            }
-            2 => {
-                prefetch_start(queue.qps.as_slices().0);
-                prefetch_start(queue.replies.as_slices().0);
-            }
-            _ => {
-                if let Some(reply) = queue.replies.front() {
-                    prefetch(&**reply);
-                }
-            }
+    fn queue(&self, priority: Priority) -> &TxQueue {
+        if priority == self.usual_priority {
+            &self.usual
+        } else {
+            cold_path();
+            &self.cold.queues[priority.index()]
         }
     }
 
-    /// Returns the QPs that wait at this `priority`, in order.
     #[inline(always)]
-    pub fn waiting(&self, priority: Priority) -> impl Iterator<Item = QpId> {
-        self.queues[priority.index()].qps.iter().copied()
+    fn link_and_queue(&mut self, priority: Priority) -> (&mut Port, &mut TxQueue) {
+        if priority == self.usual_priority {
+            (&mut self.link, &mut self.usual)
+        } else {
+            cold_path();
+            (&mut self.link, &mut self.cold.queues[priority.index()])
+        }
     }
 
-    /// Returns the QP of this `priority` that has so many `others` before it.
+    /// Makes `priority` the one whose queue is at hand. This affects only speed.
+    pub fn make_usual(&mut self, priority: Priority) {
+        if priority != self.usual_priority {
+            self.report_out_of_order();
+            let queues = &mut self.cold.queues;
+            std::mem::swap(&mut self.usual, &mut queues[self.usual_priority.index()]);
+            std::mem::swap(&mut self.usual, &mut queues[priority.index()]);
+            self.usual_priority = priority;
+        }
+    }
+
+    /// Starts loading the heads of the usual queue into the CPU cache.
     #[inline(always)]
-    pub fn waiting_qp(&self, priority: Priority, others: usize) -> Option<QpId> {
-        self.queues[priority.index()].qps.get(others).copied()
+    pub fn prefetch_queue(&self, expects_replies: bool) {
+        self.usual.qps.prefetch();
+        if expects_replies {
+            self.usual.replies.prefetch();
+        }
+    }
+
+    /// Returns the reply that is first in the usual queue.
+    #[inline(always)]
+    pub fn first_reply(&self) -> Option<&Packet> {
+        self.usual.replies.get(0)?.as_deref()
+    }
+
+    /// Returns the QPs that wait in the usual queue.
+    #[inline(always)]
+    pub fn usual_qps(&self) -> &Ring<QpId> {
+        &self.usual.qps
     }
 
     /// Queues a reply. If the port is not usable, the reply is discarded without being recorded as
     /// a drop.
-    #[inline(always)]
     pub fn add_reply(&mut self, reply: Box<Packet>, cx: &Context<'_>) {
         if !self.link.is_usable() {
             return;
@@ -106,76 +147,128 @@ impl TxPort {
         }
         if cx.fabric.settings.nic.acks_ignore_pause && !reply.kind.is_control() {
             self.link.has_used_bypass = true;
-            return self.unpausable_acks.push_back(reply);
+            return self.cold.unpausable_acks.push_back(reply);
         }
-        self.link.backlog.insert(reply.priority);
-        self.queues[reply.priority.index()].replies.push_back(reply);
+        self.enqueue_packet(reply);
     }
 
     /// Queues a probe, or discards it if its priority is blocked, since the next RTO will bring
     /// another. A probe travels as data, so it ignores a pause only if it is sent urgently.
     pub fn add_probe(&mut self, probe: Box<Packet>) {
         if self.link.sends_urgently(&probe) {
-            return self.link.send_urgent(probe);
+            self.link.send_urgent(probe);
+        } else if !self.link.is_blocked(probe.priority) {
+            self.enqueue_packet(probe);
         }
-        if self.link.is_blocked(probe.priority) {
-            return;
-        }
-        self.link.backlog.insert(probe.priority);
-        self.queues[probe.priority.index()].replies.push_back(probe);
+    }
+
+    /// Queues a packet at its priority. The port must be usable.
+    #[inline(always)]
+    pub fn enqueue_packet(&mut self, packet: Box<Packet>) {
+        let (link, queue) = self.link_and_queue(packet.priority);
+        link.backlog.insert(packet.priority);
+        queue.replies.push(Some(packet));
     }
 
     #[inline(always)]
     pub fn enqueue_qp(&mut self, QpAttrs { id, priority, is_urgent, .. }: QpAttrs) {
         if is_urgent {
-            std::hint::cold_path();
+            cold_path();
             self.link.has_used_bypass = true;
-            return self.urgent_qps.push_back(id);
+            return self.cold.urgent_qps.push_back(id);
         }
-        self.link.backlog.insert(priority);
-        self.queues[priority.index()].qps.push_back(id);
+        let (link, queue) = self.link_and_queue(priority);
+        link.backlog.insert(priority);
+        queue.qps.push(id);
     }
 
     /// Takes a QP out of the queue, because it is moving to another port.
     pub fn remove_qp(&mut self, priority: Priority, id: QpId) {
-        self.urgent_qps.retain(|&waiting| waiting != id);
-        let queue = &mut self.queues[priority.index()];
+        self.cold.urgent_qps.retain(|&waiting| waiting != id);
+        let (link, queue) = self.link_and_queue(priority);
         queue.qps.retain(|&waiting| waiting != id);
-        if queue.replies.is_empty() && queue.qps.is_empty() {
-            self.link.backlog.remove(priority);
+        if queue.is_empty() {
+            link.backlog.remove(priority);
         }
     }
 
     /// Takes all QPs out of the queues of the priorities that are blocked, and appends them to `qps`.
     pub fn take_blocked_qps(&mut self, qps: &mut Vec<QpId>) {
         for priority in self.link.backlog.iter() {
-            let queue = &mut self.queues[priority.index()];
-            if self.link.is_blocked(priority) {
-                qps.extend(queue.qps.drain(..));
-                if queue.replies.is_empty() {
-                    self.link.backlog.remove(priority);
+            let (link, queue) = self.link_and_queue(priority);
+            if link.is_blocked(priority) {
+                qps.extend(queue.qps.drain());
+                if queue.is_empty() {
+                    link.backlog.remove(priority);
                 }
             }
         }
     }
 
     /// Returns how many QPs of this priority are waiting for their turn.
+    #[inline(always)]
     pub fn waiting_qps(&self, priority: Priority) -> usize {
-        self.queues[priority.index()].qps.len()
+        self.queue(priority).qps.len()
     }
 
     #[inline(always)]
     pub fn send_reply(&mut self, reply: Box<Packet>, cx: &mut Context<'_>) {
         if reply.kind.is_control() {
-            self.control_sent += 1;
-            self.link.counters(reply.priority).cnps_sent += u64::from(reply.kind == Kind::Cnp);
+            self.count_control_packet(&reply);
         }
         self.link.transmit(reply, cx);
     }
 
+    #[cold]
+    fn count_control_packet(&mut self, packet: &Packet) {
+        self.cold.control_sent += 1;
+        self.link.counters(packet.priority).cnps_sent += u64::from(packet.kind == Kind::Cnp);
+    }
+
+    /// Counts a packet that has arrived beyond a gap.
+    #[inline(always)]
+    pub fn count_out_of_order(&mut self, priority: Priority) {
+        if priority == self.usual_priority && self.out_of_order < u32::MAX {
+            self.out_of_order += 1;
+        } else {
+            cold_path();
+            self.link.counters(priority).out_of_order_packets += 1;
+        }
+    }
+
+    fn report_out_of_order(&mut self) {
+        if let count @ 1.. = std::mem::take(&mut self.out_of_order) {
+            self.link.counters(self.usual_priority).out_of_order_packets += u64::from(count);
+        }
+    }
+
+    /// See [`Port::finish`].
+    pub fn finish(&mut self, cx: &mut Context<'_>) -> PortTotals {
+        self.report_out_of_order();
+        self.link.finish(cx)
+    }
+
     /// Returns how many data packets, ACKs and NAKs the port has sent.
     pub fn transmissions(&self) -> u64 {
-        self.link.traffic().sent_packets - self.control_sent
+        self.link.traffic().sent_packets - self.cold.control_sent
+    }
+
+    /// Returns whether any receiver has left a probe on this port unanswered.
+    #[inline(always)]
+    pub fn has_silences(&self) -> bool {
+        self.has_silences
+    }
+
+    /// See [`Silences::silent_for`].
+    pub fn silent_for(&self, dst: NodeId, patience: Duration, now: Time) -> Duration {
+        self.cold.silences.silent_for(dst, patience, now)
+    }
+
+    #[cold]
+    pub fn edit_silences<T>(&mut self, edit: impl FnOnce(&mut Silences) -> T) -> T {
+        let result = edit(&mut self.cold.silences);
+        self.has_silences = !self.cold.silences.is_empty();
+        result
     }
 
     #[inline(always)]
@@ -195,76 +288,88 @@ impl TxPort {
         self.link.has_used_bypass && look(self)
     }
 
+    /// Returns whether nothing waits that goes before all priorities.
+    #[inline(always)]
+    pub fn has_only_packets(&self) -> bool {
+        !self.link.has_control_frames() && !self.has_bypassing_work()
+    }
+
     /// Returns whether the port has something to send, and no timer is set to send it.
     #[inline(always)]
     pub fn needs_scheduling(&self) -> bool {
         // Only the rare cases are decided by a branch.
-        if self.link.has_control_frames() || self.has_bypassing_work() {
-            std::hint::cold_path();
+        if !self.has_only_packets() {
+            cold_path();
             return self.link.wake_time() == Time::NEVER;
         }
         self.link.has_packets_but_no_wake()
     }
 
-    #[inline(always)]
     fn has_unpausable_ack(&self) -> bool {
-        !self.unpausable_acks.is_empty() && !self.link.is_frozen()
+        !self.cold.unpausable_acks.is_empty() && !self.link.is_frozen()
     }
 
-    #[inline(always)]
     fn has_urgent_qp(&self) -> bool {
-        !self.urgent_qps.is_empty() && self.link.can_send_urgent()
+        !self.cold.urgent_qps.is_empty() && self.link.can_send_urgent()
     }
 
     /// Empties all the port's queues, and returns the replies that were in them.
     pub fn clear(&mut self) -> Vec<Packet> {
         self.link.backlog = PrioritySet::EMPTY;
-        self.urgent_qps.clear();
-        let queues = std::mem::take(&mut self.queues).into_iter();
-        self.unpausable_acks
-            .drain(..)
-            .chain(queues.flat_map(|queue| queue.replies))
-            .map(|it| *it)
-            .collect()
+        self.cold.urgent_qps.clear();
+        let mut queues = std::mem::take(&mut self.cold.queues);
+        queues[self.usual_priority.index()] = std::mem::take(&mut self.usual);
+        let queued = queues.iter_mut().flat_map(|queue| queue.replies.drain().flatten());
+        self.cold.unpausable_acks.drain(..).chain(queued).map(|it| *it).collect()
     }
 
-    /// Returns the QP whose turn is next, if nothing waits at the port but QPs of one priority that may send.
+    /// Returns the link and the queue of the QPs of `priority`, for a QP that has just left that queue and
+    /// will join it again. Also returns whether nothing else is waiting.
     #[inline(always)]
-    pub fn undisputed_qp(&self) -> Option<QpId> {
-        let priority = self.link.backlog.highest()?;
-        let queue = &self.queues[priority.index()];
-        let is_disputed = self.link.backlog.has_several()
-            || self.link.is_blocked(priority)
-            || self.link.has_control_frames()
-            || self.has_bypassing_work()
-            || !queue.replies.is_empty();
-        if is_disputed { None } else { queue.qps.front().copied() }
+    pub fn round_robin(&mut self, priority: Priority) -> (&mut Port, &mut Ring<QpId>, bool) {
+        let has_only_packets = self.has_only_packets();
+        let (link, queue) = self.link_and_queue(priority);
+        let others = link.backlog.without(PrioritySet::only(priority));
+        (link, &mut queue.qps, has_only_packets && others.is_empty() && queue.replies.is_empty())
     }
 
-    /// Removes the [`Self::undisputed_qp`], which has this `priority`. The caller must queue it again.
-    #[inline(always)]
-    pub fn dequeue_undisputed_qp(&mut self, priority: Priority, cx: &Context<'_>) {
-        self.link.choose(cx);
-        self.queues[priority.index()].qps.pop_front();
+    /// Removes and returns what goes before all priorities, if anything does.
+    #[cold]
+    pub fn dequeue_bypassing(&mut self) -> Option<NextToSend> {
+        if self.has_urgent_qp() {
+            self.cold.urgent_qps.pop_front().map(NextToSend::QueuePair)
+        } else if self.has_unpausable_ack() {
+            self.cold.unpausable_acks.pop_front().map(NextToSend::Reply)
+        } else {
+            None
+        }
     }
 
     /// Removes and returns what should be sent next, or `None` if every priority is empty or
-    /// paused.
+    /// paused. The port must [have only packets](Self::has_only_packets).
     #[inline(always)]
     pub fn dequeue(&mut self, cx: &Context<'_>) -> Option<NextToSend> {
-        if self.has_bypassing_work() {
-            return match self.has_urgent_qp() {
-                true => self.urgent_qps.pop_front().map(NextToSend::QueuePair),
-                false => self.unpausable_acks.pop_front().map(NextToSend::Reply),
-            };
+        if !self.link.has_work() {
+            return None;
         }
         let priority = self.link.choose(cx)?;
-        let queue = &mut self.queues[priority.index()];
-        let reply = queue.replies.pop_front().map(NextToSend::Reply);
-        let next = reply.or_else(|| queue.qps.pop_front().map(NextToSend::QueuePair));
-        if queue.replies.is_empty() && queue.qps.is_empty() {
-            self.link.backlog.remove(priority);
-        }
-        next
+        let (link, queue) = self.link_and_queue(priority);
+        let next = match queue.replies.pop() {
+            Some(reply) => reply.map(NextToSend::Reply),
+            None => queue.qps.pop().map(NextToSend::QueuePair),
+        };
+        let left = link.backlog.without(PrioritySet::only(priority));
+        link.backlog = std::hint::select_unpredictable(queue.is_empty(), left, link.backlog);
+        Some(next.expect("a priority with a backlog has something to send"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_a_port_adds_to_its_link_fills_one_cache_line() {
+        assert_eq!(size_of::<TxPort>() - size_of::<Port>(), crate::prefetch::CACHE_LINE);
     }
 }

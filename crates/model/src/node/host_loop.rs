@@ -1,65 +1,86 @@
-//! The event loop of a host, and the prefetching of what its packets need.
-//! `journal/1031-prefetching-in-batches.md` and `journal/1032-a-nic-that-sends-in-one-loop.md` have the
-//! measurements.
+//! The event loop of a host, and the prefetching of what it needs.
+//!
+//! Nearly all events are routine, and the NIC handles those in a loop of its own (`nic/routine.rs`). The loop
+//! here takes the others one by one.
 
 use super::event_loop::{Cursor, filter_and_receive};
 use super::{AnyDevice, Node};
 use crate::context::Context;
-use crate::device::{Device, Timers};
+use crate::device::Device;
+use crate::fabric::Fabric;
 use crate::host::Host;
 use crate::inboxes::InboxEntry;
 use crate::ingress_filter::IngressFilter;
+use crate::nic::{Forecast, Stretch};
 use crate::packet::Frame;
 use crate::units::Time;
 
-/// Packets are prefetched in batches of this many. A cold line costs a walk of the page tables, and only
-/// the walks of prefetches that follow each other closely overlap.
-const BATCH: usize = 64;
+/// A host that is about to run through a window.
+#[derive(Debug, Clone, Copy)]
+pub struct ComingRun<'a> {
+    /// Its inbox, which is sorted for the window.
+    pub inbox: &'a [InboxEntry],
+    /// The start and the end of the window.
+    pub window: (Time, Time),
+    /// Whether it has arrivals that are not in its inbox.
+    pub has_other_arrivals: bool,
+}
 
 impl Node {
-    /// The number of steps that [`Self::prefetch_for_packets`] has.
-    pub const PACKET_STEPS: usize = 4;
+    /// The number of steps that [`Self::prefetch`] has.
+    pub const PREFETCH_STEPS: usize = 6;
 
-    /// Starts loading the first packets of a host's `inbox`, which is sorted for this window, into the CPU
-    /// cache in `step` 0. Each further step follows the pointers that the one before has loaded. It does
-    /// nothing for a switch.
+    /// Starts loading what a host needs for a `run` into the CPU cache. Each `step`, counted from 0, follows the
+    /// pointers that the one before has loaded, and they share a `forecast`. Step 0 does not need the inbox to
+    /// be sorted. This affects only speed, and does nothing for a switch.
     #[inline(always)]
-    pub fn prefetch_for_packets(
+    pub fn prefetch(
         &self,
         step: usize,
-        inbox: &[InboxEntry],
-        (start, end): (Time, Time),
+        run: ComingRun<'_>,
+        forecast: &mut Forecast,
+        fabric: &Fabric,
     ) {
         if let AnyDevice::Host(host) = &self.device {
-            // The event loop goes on from here, whenever a multiple of `BATCH` entries is left.
-            let first = &inbox[..inbox.len().min(inbox.len() % BATCH + BATCH)];
-            let end_rank = InboxEntry::first_rank_at(end, start);
-            prefetch_batch(host, step, first.iter().take_while(|it| it.rank(start) < end_rank));
+            prefetch_step(host, step, run, forecast, fabric);
         }
     }
 }
 
 #[inline(always)]
-fn prefetch_batch<'a>(host: &Host, step: usize, batch: impl Iterator<Item = &'a InboxEntry>) {
+fn prefetch_step(
+    host: &Host,
+    step: usize,
+    run: ComingRun<'_>,
+    forecast: &mut Forecast,
+    fabric: &Fabric,
+) {
+    let (nic, ComingRun { inbox, window: (start, end), has_other_arrivals }) = (&host.nic, run);
+    let has_rare_events = || has_other_arrivals || nic.is_slow_path_due(end);
     match step {
-        0 => batch.for_each(InboxEntry::prefetch),
+        0 => nic.prefetch_self(),
         1 => {
-            batch.filter_map(InboxEntry::packet).for_each(|packet| host.prefetch_for_packet(packet))
+            forecast.begin(inbox, start, InboxEntry::first_rank_at(end, start));
+            nic.prefetch_tables();
         }
-        _ => host.prefetch_further(step - 2, batch.filter_map(InboxEntry::packet)),
+        2 => {
+            nic.prefetch_for_packets(inbox, forecast, fabric);
+            if forecast.has_endings() || has_rare_events() {
+                host.prefetch_slow_path(0);
+            }
+        }
+        3 => nic.prefetch_qps(end, forecast),
+        4 => {
+            nic.prefetch_parts(inbox, forecast, fabric);
+            if forecast.has_endings() || has_rare_events() {
+                host.prefetch_slow_path(1);
+            }
+        }
+        _ => nic.prefetch_scoreboards(inbox, forecast),
     }
 }
 
-#[inline(never)]
-fn prefetch_all_steps(host: &Host, batch: &[InboxEntry]) {
-    (0..Node::PACKET_STEPS).for_each(|step| prefetch_batch(host, step, batch.iter()));
-}
-
 /// Handles the packets and timers that are due, and returns the time of the next timer.
-///
-/// Packets and timers are handled in order of time, except that a data packet which needs no answer may go
-/// before the NIC's earlier transmissions. Neither can affect the other, and the NIC can then send many
-/// packets in one loop.
 #[inline(never)]
 pub(super) fn run_host(
     host: &mut Host,
@@ -67,53 +88,60 @@ pub(super) fn run_host(
     cursor: &mut Cursor<'_>,
     cx: &mut Context<'_>,
 ) -> Time {
-    let mut entries = std::mem::take(&mut cursor.entries);
-    let coalesces_acks = cx.fabric.ack_interval > 1;
-    let mut timer = host.next_timer();
+    if cursor.entries.len() > Forecast::PACKETS {
+        run_full_batches(host, filter.as_deref_mut(), cursor, cx);
+    }
+    let Cursor { ref mut entries, base, end_rank, until } = *cursor;
     loop {
-        if entries.len().is_multiple_of(BATCH)
-            && let Some(batch) = entries.get(BATCH..BATCH * 2)
-        {
-            prefetch_all_steps(host, batch);
+        let mut stretch = Stretch { entries, base, end_rank, until };
+        if filter.is_some() {
+            stretch.leave_entries();
         }
-        let entry = match entries.first() {
-            Some(first) if first.rank(cursor.base) < cursor.end_rank => {
-                entries.split_off_first_mut()
-            }
-            _ => None,
-        };
-        let Some(entry) = entry else {
-            cursor.entries = entries;
-            return run_timers(host, timer, cursor.until, cx);
-        };
-        let (at, port) = (entry.at(cursor.base), entry.port());
-        let packet = entry.take_packet();
-        if coalesces_acks && filter.is_none() && host.nic.try_receive_quietly(at, port, &packet, cx)
-        {
-            cx.out.packet_pool.recycle(packet);
+        if host.nic.run_routine(stretch, cx) {
+            host.end_event(cx);
             continue;
         }
-        timer = run_timers(host, timer, at, cx);
-        cx.move_to(at);
-        let timers = match filter.as_deref_mut() {
-            None => host.receive_packet(port, packet, cx),
-            filter => filter_and_receive(host, filter, port, Frame::Packet(packet), cx),
-        };
-        if timers == Timers::MayHaveChanged {
-            timer = host.next_timer();
+        let timer = host.next_timer();
+        let entry = entries.first().filter(|it| it.rank(base) < end_rank);
+        if entry.is_some_and(|it| it.at(base) <= timer) {
+            let entry = entries.split_off_first_mut().expect("an entry is due");
+            cx.move_to(entry.at(base));
+            let frame = Frame::Packet(entry.take_packet());
+            filter_and_receive(host, filter.as_deref_mut(), entry.port(), frame, cx);
+        } else if timer < until {
+            cx.move_to(timer);
+            run_timer(host, cx);
+        } else {
+            return timer;
         }
     }
 }
 
-/// Runs the timers before `until`, of which the first is due at `timer`, and returns the time of the next.
-#[inline(always)]
-fn run_timers(host: &mut Host, mut timer: Time, until: Time, cx: &mut Context<'_>) -> Time {
-    while timer < until {
-        if !(cx.fabric.ack_interval > 1 && host.nic.send_bursts(until, cx)) {
-            cx.move_to(timer);
-            host.on_timer(cx);
-        }
-        timer = host.next_timer();
+#[inline(never)]
+fn run_timer(host: &mut Host, cx: &mut Context<'_>) {
+    host.on_timer(cx);
+}
+
+/// Handles a long inbox in batches, each of which is prefetched as a whole, until only the last is left.
+#[cold]
+fn run_full_batches(
+    host: &mut Host,
+    mut filter: Option<&mut IngressFilter>,
+    cursor: &mut Cursor<'_>,
+    cx: &mut Context<'_>,
+) {
+    let base = cursor.base;
+    while let Some(next) = cursor.entries.get(Forecast::PACKETS)
+        && next.rank(base) < cursor.end_rank
+    {
+        let until = next.at(base);
+        let entries = cursor.entries.split_off_mut(..Forecast::PACKETS).expect("they are there");
+        let batch = &mut Cursor { entries, base, end_rank: cursor.end_rank, until };
+        run_host(host, filter.as_deref_mut(), batch, cx);
+        let window = (base, cursor.until);
+        let run = ComingRun { inbox: cursor.entries, window, has_other_arrivals: false };
+        let forecast = &mut Forecast::default();
+        (1..Node::PREFETCH_STEPS)
+            .for_each(|step| prefetch_step(host, step, run, forecast, cx.fabric));
     }
-    timer
 }

@@ -236,6 +236,7 @@ pub fn packet(kind: Kind, (src, dst): (u32, u32), number: u64) -> Packet {
         is_marked: false,
         ack_request: true,
         coalesced: 0,
+        early: [0; 4],
         is_routine: false,
         ends_message: false,
         telemetry: None,

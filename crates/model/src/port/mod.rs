@@ -223,6 +223,12 @@ impl Port {
         self.wake_time()
     }
 
+    /// Sets the port's wake if it `has_work`. That is unpredictable, so this does not branch.
+    #[inline(always)]
+    pub fn set_wake_if(&mut self, has_work: bool) {
+        self.is_wake_set |= has_work;
+    }
+
     /// When the device's timer for this port's next frame is due, or never if there is none.
     pub fn wake_time(&self) -> Time {
         std::hint::select_unpredictable(self.is_wake_set, self.free_at, Time::NEVER)
@@ -331,8 +337,14 @@ impl Port {
         if !self.accepts_every_arrival(cx.now) {
             return self.accept_packet_in_trouble(packet, cx);
         }
-        self.count_received(packet.priority, cx.fabric.settings.packet.on_wire(packet.frame()));
+        self.count_arrival(packet, cx);
         true
+    }
+
+    /// Does as [`Self::accept_packet`], while the port [`Self::accepts_every_arrival`].
+    #[inline(always)]
+    pub fn count_arrival(&mut self, packet: &Packet, cx: &Context<'_>) {
+        self.count_received(packet.priority, cx.fabric.settings.packet.on_wire(packet.frame()));
     }
 
     /// Whether [`Self::accept_packet`] would accept any packet that arrives `now`.

@@ -164,17 +164,6 @@ macro_rules! register {
                 }
             }
 
-            /// See [`Scheme::ignores_sent`].
-            #[inline(always)]
-            pub(crate) fn ignores_sent(&self, state: &AnyState) -> bool {
-                match (self, state) {
-                    $((Self::$scheme(scheme), AnyState::$scheme(state)) => {
-                        scheme.ignores_sent(state)
-                    })*
-                    _ => false,
-                }
-            }
-
             /// Passes `event` to the scheme, and returns the QP's new send limits.
             ///
             /// # Panics
@@ -187,6 +176,18 @@ macro_rules! register {
                 now: Time,
                 event: CcEvent<'_>,
             ) -> SendLimits {
+                self.react(state, path, now, event).0
+            }
+
+            /// Does as [`Self::on_event`], and also returns [`Scheme::ignores_sent`].
+            #[inline(always)]
+            pub(crate) fn react(
+                &self,
+                state: &mut AnyState,
+                path: &Path,
+                now: Time,
+                event: CcEvent<'_>,
+            ) -> (SendLimits, bool) {
                 match (self, state) {
                     $((Self::$scheme(scheme), AnyState::$scheme(state)) => {
                         match event {
@@ -199,10 +200,10 @@ macro_rules! register {
                             CcEvent::Tick => scheme.on_tick(state, path, now),
                             CcEvent::Rtt(_) => {}
                         }
-                        scheme.send_limits(state, path)
+                        (scheme.send_limits(state, path), scheme.ignores_sent(state))
                     })*
                     (Self::Plugin(plugin), AnyState::Plugin(state)) => {
-                        plugin.on_event(state, path, now, event)
+                        (plugin.on_event(state, path, now, event), false)
                     }
                     _ => panic!("the state belongs to another scheme"),
                 }

@@ -70,10 +70,11 @@ impl PacketSettings {
 
     /// Returns the serialisation time of `frame`. It is never zero, because two frames that arrived
     /// at the same instant could be handled out of order.
+    #[inline]
     pub fn time_on_link(&self, frame: Bytes, byte_time: ByteTime) -> Duration {
         let on_wire = self.on_wire(frame);
         Duration::from_picos(match self.clock_tick.map(Duration::as_picos) {
-            None => byte_time.times(on_wire).as_picos().max(1),
+            None => byte_time.times_briefly(on_wire).as_picos().max(1),
             Some(tick) => (byte_time.just_under(on_wire).as_picos() / tick).max(1) * tick,
         })
     }

@@ -69,7 +69,9 @@ impl Rate {
 
     /// Clamps this rate between the bounds. The ceiling wins if it is below the floor.
     pub fn within(self, floor: Self, ceiling: Self) -> Self {
-        Self(self.0.max(floor.0).min(ceiling.0))
+        // No bound is NaN, so each of these can be one instruction, which `max` and `min` are not.
+        let raised = if self.0 > floor.0 { self.0 } else { floor.0 };
+        Self(if raised < ceiling.0 { raised } else { ceiling.0 })
     }
 }
 
@@ -77,6 +79,18 @@ impl ByteTime {
     /// How long `bytes` take, to the nearest picosecond.
     pub fn times(self, bytes: Bytes) -> Duration {
         Duration::from_picos_f64(bytes.as_f64() * self.0)
+    }
+
+    /// Does as [`Self::times`], and is quicker if that is less than 4 ms.
+    #[inline(always)]
+    pub(crate) fn times_briefly(self, bytes: Bytes) -> Duration {
+        match self.times_at_most(bytes, u32::MAX) {
+            u32::MAX => {
+                std::hint::cold_path();
+                self.times(bytes)
+            }
+            picos => Duration::from_picos(picos.into()),
+        }
     }
 
     /// Does as [`Self::times`], but returns picoseconds, and no more than `limit`. That is quicker.

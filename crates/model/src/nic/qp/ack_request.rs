@@ -45,6 +45,16 @@ impl QueuePair {
             && in_flight < ack_interval(fabric)
     }
 
+    /// Returns how many more bytes may be sent under go-back-N while [`Self::is_ack_deferred`].
+    pub(super) fn bytes_until_ack_is_owed(&self, fabric: &Fabric) -> Bytes {
+        let in_flight = self.send_queue.in_flight();
+        if self.is_ack_deferred(in_flight, fabric) {
+            ack_interval(fabric) - in_flight
+        } else {
+            Bytes::ZERO
+        }
+    }
+
     /// Returns whether an ACK must arrive even if the QP sends nothing more, unless a packet is
     /// lost.
     #[inline(always)]

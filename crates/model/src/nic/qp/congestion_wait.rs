@@ -42,7 +42,7 @@ impl QueuePair {
     /// deadlocked.
     pub(super) fn outwaits_congestion(&self, cx: &Context<'_>) -> bool {
         let Some(oldest) = self.send_queue.oldest() else { return false };
-        let stalled_for = cx.now - oldest.posted_at.max(self.last_progress_at);
+        let stalled_for = cx.now - oldest.posted_at.max(self.last_progress_at());
         let may_deadlock = cx.is_lossless(self.attrs.priority) && !is_waiting_bounded(cx);
         let patience = self.timers(cx).give_up_after.scaled(PATIENCE);
         self.running_out_at(cx).is_some_and(|at| at <= cx.now)

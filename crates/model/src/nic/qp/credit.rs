@@ -108,7 +108,7 @@ impl QueuePair {
         // A grant shows that the receiver is alive. A QP that awaits no ACK is then only waiting
         // for its share of the receiver's link, which must not make a message fail.
         if !self.awaits_ack(cx.fabric) {
-            self.last_progress_at = cx.now;
+            self.progress_noted_at = cx.now;
         }
         let timers = self.timers(cx);
         if let Some(credit_requester) = &mut self.credit_requester {

@@ -55,7 +55,7 @@ impl QueuePair {
     }
 
     fn time_without_progress(&self, cx: &Context<'_>) -> Duration {
-        let since = self.send_queue.oldest().map(|it| it.posted_at.max(self.last_progress_at));
+        let since = self.send_queue.oldest().map(|it| it.posted_at.max(self.last_progress_at()));
         since.map_or(Duration::ZERO, |since| cx.now - since)
     }
 

@@ -26,8 +26,6 @@ mod spraying;
 mod starvation;
 mod trim;
 
-use std::ops::Range;
-
 use serde::{Deserialize, Serialize};
 
 use super::completion_queue::{CompletionQueue, Cqe};
@@ -42,7 +40,7 @@ use crate::ids::{NodeId, PortId, Priority, QpId};
 use crate::invariants::{CheckDepth, Checked, invariant};
 use crate::message::ChannelKind;
 use crate::packet::{CreditDemand, Kind, Packet, QpProbe};
-
+use crate::prefetch::{prefetch, prefetch_lines};
 use crate::record::{Ending, Event, Posting};
 use crate::schemes::{Ack, CcEvent};
 use crate::settings::{QpTimers, Recovery};
@@ -75,42 +73,37 @@ pub(super) struct QpAttrs {
 
 /// The sender's state for one QP.
 ///
-/// `repr(C)` keeps the order of the fields, so that sending a packet in the middle of a message
-/// touches only [`Self::SENDING_LINES`]. Those reach from the end of the send queue to the start of
-/// the rate limiter.
+/// `repr(C)` keeps the order of the fields, so that a packet of a burst touches only [`BURST_LINE`]. That
+/// reaches from the end of the send queue to the start of the rate limiter.
 ///
 /// The methods for each packet have a parameter `OPTIONS`. It may be false only for a QP without
 /// [`Self::has_options`], and the code for options is then compiled out.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(C, align(64))]
 pub(super) struct QueuePair {
+    /// How far `snd_una` has moved back in all, because the receiver restarted. It is added to the
+    /// offsets that the scheme sees, because schemes count their rounds by offsets that only grow.
+    rewound: Bytes,
+    /// When `snd_una` last moved, in either direction.
+    snd_una_moved_at: Time,
+    /// Unused unless receivers coalesce ACKs.
+    ack_requests: AckRequests,
+    /// When the QP's earliest pacing timer fires. A timer that fires at any other time is stale and is ignored.
+    pub pacing_timer_at: Time,
+    /// The QP sends no data before this time. It is set after repeated losses of the same packet,
+    /// and when trims have starved the QP.
+    backoff_until: Time,
+    trim_recovery: TrimRecovery,
+    /// How many times the QP has gone back to `snd_una` since `snd_una` last advanced.
+    retry_count: u32,
+    /// See [`Self::last_rtt`].
+    last_rtt_ns: u32,
     /// Present only under selective repeat.
     scoreboard: Option<Box<Scoreboard>>,
     /// Present only if the scheme uses credit, and the QP is not urgent.
     credit_requester: Option<Box<CreditRequester>>,
     /// Present only if each packet has an entropy value of its own.
     sprayer: Option<Box<Sprayer>>,
-    /// Present only once the QP has tried several paths at once.
-    path_search: Option<Box<PathSearch>>,
-    /// How far `snd_una` has moved back in all, because the receiver restarted. It is added to the
-    /// offsets that the scheme sees, because schemes count their rounds by offsets that only grow.
-    rewound: Bytes,
-    /// The round-trip time measured by the latest ACK, NAK or CNP, or zero before the first.
-    last_rtt: Duration,
-    trim_recovery: TrimRecovery,
-    /// How many times the QP has gone back to `snd_una` since `snd_una` last advanced.
-    retry_count: u32,
-    /// Whether the QP has ever resent after an RTO, in which case duplicates may be in flight.
-    has_timed_out: bool,
-    /// Whether the latest grant held the QP to about half its line rate or less. It is cleared when
-    /// a message is posted to an idle QP, because the receiver is no longer scheduling the QP by
-    /// then.
-    is_grant_limited: bool,
-    /// Whether a work request has ever been posted to this QP. If not, the per-packet code need not
-    /// look for one in the send queue.
-    has_work_requests: bool,
-    /// Whether every message in the send queue has been recorded as backed off.
-    has_recorded_backoff: bool,
     send_queue: SendQueue,
     pub attrs: QpAttrs,
     /// Whether the QP is in the round-robin queue of its port.
@@ -122,24 +115,28 @@ pub(super) struct QueuePair {
     /// Whether the QP has a scoreboard, a credit requester, a sprayer or work requests, or its
     /// receiver can restart.
     pub has_options: bool,
-    /// When the QP's earliest pacing timer fires. Timers are never cancelled, so one that fires at
-    /// any other time is stale and is ignored.
-    pub pacing_timer_at: Time,
-    /// Unused unless receivers coalesce ACKs.
-    ack_requests: AckRequests,
+    /// Whether the QP has ever resent after an RTO, in which case duplicates may be in flight.
+    has_timed_out: bool,
+    /// Whether the latest grant held the QP to about half its line rate or less. It is cleared when
+    /// a message is posted to an idle QP, because the receiver is no longer scheduling the QP by
+    /// then.
+    is_grant_limited: bool,
+    /// Whether a work request has ever been posted to this QP. If not, the per-packet code need not
+    /// look for one in the send queue.
+    has_work_requests: bool,
+    /// Whether every message in the send queue has been recorded as backed off.
+    has_recorded_backoff: bool,
     burst: Burst,
-    /// When the retransmission timer was last restarted.
-    rto_started_at: Time,
-    /// The last time that an ACK advanced, or that the QP was waiting for a harmless reason such as
-    /// its turn at the port. A message fails `nic.give_up_after` after this, or after it was posted
-    /// if that is later.
-    last_progress_at: Time,
-    /// When `snd_una` last moved, in either direction.
-    snd_una_moved_at: Time,
-    /// The QP sends no data before this time. It is set after repeated losses of the same packet,
-    /// and when trims have starved the QP.
-    backoff_until: Time,
+    /// When the retransmission timer and the time without progress were last restarted together, as they
+    /// usually are. See [`Self::rto_started_at`] and [`Self::last_progress_at`].
+    restarted_at: Time,
     rate_limiter: RateLimiter,
+    /// When the retransmission timer alone was last restarted.
+    rto_restarted_at: Time,
+    /// When the time without progress alone was last restarted.
+    progress_noted_at: Time,
+    /// Present only once the QP has tried several paths at once.
+    path_search: Option<Box<PathSearch>>,
     /// Present only if the QP probes after an RTO, and could move to another plane.
     plane_check: Option<Box<PlaneCheck>>,
     /// The last time that a reply, such as the answer to a keepalive, showed that the QP's data can
@@ -153,6 +150,11 @@ pub(super) struct QueuePair {
     keepalive_sent_at: Time,
 }
 
+/// The one cache line of a [`QueuePair`] that a packet of a burst touches.
+const BURST_LINE: usize = 3;
+/// So many cache lines of a [`QueuePair`] hold what a packet or an ACK needs, unless the scheme's state is large.
+const USUAL_LINES: usize = 8;
+
 /// Totals of what all the QPs of a NIC have sent.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct SendCounters {
@@ -162,13 +164,6 @@ pub(super) struct SendCounters {
 }
 
 impl QueuePair {
-    /// The cache lines that sending a packet touches, counted from the start of the QP.
-    pub const SENDING_LINES: Range<usize> = 2..5;
-    /// The cache lines that posting a message touches.
-    pub const POSTING_LINES: Range<usize> = 0..6;
-    /// The cache lines that an ACK touches, unless the scheme's state is large.
-    pub const ACK_LINES: Range<usize> = 0..8;
-
     pub fn new(attrs: QpAttrs, cx: &Context<'_>) -> Self {
         let sprayer = Sprayer::new(attrs.id, attrs.dst, attrs.port, cx).map(Box::new);
         let port_rate = cx.fabric.topology.ports(cx.node)[attrs.port.index()].cable.rate;
@@ -205,8 +200,9 @@ impl QueuePair {
             burst: Burst::default(),
             sprayer,
             plane_check: PlaneCheck::new(attrs, cx).map(Box::new),
-            rto_started_at: cx.now,
-            last_progress_at: cx.now,
+            restarted_at: Time::ZERO,
+            rto_restarted_at: cx.now,
+            progress_noted_at: cx.now,
             kept_alive_at: Time::ZERO,
             snd_una_moved_at: cx.now,
             rewound: Bytes::ZERO,
@@ -216,7 +212,7 @@ impl QueuePair {
             has_timed_out: false,
             path_search: None,
             backoff_until: Time::ZERO,
-            last_rtt: Duration::ZERO,
+            last_rtt_ns: 0,
             is_grant_limited: false,
             has_work_requests: false,
             keepalive_sent_at: cx.now,
@@ -243,7 +239,7 @@ impl QueuePair {
         // A QP keeps its congestion-control state between messages, so a new message may be held
         // back from its start. If so, that is recorded now.
         self.rate_limiter.catch_up(cx.now, cx.fabric);
-        if self.is_grant_limited || self.rate_limiter.is_backed_off(self.last_rtt) {
+        if self.is_grant_limited || self.rate_limiter.is_backed_off(self.last_rtt()) {
             self.record_backoff(cx);
         }
     }
@@ -257,29 +253,53 @@ impl QueuePair {
         self.rate_limiter.base_rtt()
     }
 
-    /// Returns whether sending a packet touches more than [`Self::SENDING_LINES`].
-    #[inline(always)]
-    pub fn sends_with_all_its_state(&self) -> bool {
-        self.has_options | !self.rate_limiter.ignores_sent()
+    /// Returns the round-trip time measured by the latest ACK, NAK or CNP, or zero before the first.
+    fn last_rtt(&self) -> Duration {
+        Duration::from_nanos(self.last_rtt_ns.into())
     }
 
-    /// Starts loading the QP's scoreboard and sprayer into the CPU cache. This reads the QP's first line.
+    /// Returns when the retransmission timer was last restarted.
+    fn rto_started_at(&self) -> Time {
+        self.restarted_at.max(self.rto_restarted_at)
+    }
+
+    /// Returns the last time that an ACK advanced, or that the QP was waiting for a harmless reason such as
+    /// its turn at the port. A message fails `nic.give_up_after` after this, or after it was posted
+    /// if that is later.
+    fn last_progress_at(&self) -> Time {
+        self.restarted_at.max(self.progress_noted_at)
+    }
+
+    /// Starts loading what a packet of a burst needs into the CPU cache.
+    #[inline(always)]
+    pub fn prefetch_burst(&self) {
+        prefetch_lines(self, BURST_LINE..BURST_LINE + 1);
+    }
+
+    /// Starts loading what any other packet or an ACK needs into the CPU cache.
+    #[inline(always)]
+    pub fn prefetch_all(&self) {
+        prefetch_lines(self, 0..USUAL_LINES);
+    }
+
+    /// Follows [`Self::prefetch_all`] with the QP's scoreboard and sprayer.
     #[inline(always)]
     pub fn prefetch_options(&self) {
-        self.scoreboard.as_deref().map(crate::prefetch::prefetch);
-        self.sprayer.as_deref().map(crate::prefetch::prefetch);
+        self.scoreboard.as_deref().map(Scoreboard::prefetch);
+        self.sprayer.as_deref().map(prefetch);
+        prefetch(&self.rto_restarted_at);
     }
 
-    /// Returns the scoreboard, so that what it points to can be prefetched.
+    /// Follows [`Self::prefetch_options`] with the packets in the scoreboard.
     #[inline(always)]
-    pub fn scoreboard(&self) -> Option<&Scoreboard> {
-        self.scoreboard.as_deref()
+    pub fn prefetch_sent_packets(&self) {
+        self.scoreboard.as_deref().map(Scoreboard::prefetch_packets);
     }
 
     /// Starts loading what the end of the oldest message needs into the CPU cache.
     #[inline(always)]
     pub fn prefetch_oldest_message(&self) {
-        self.send_queue.oldest().map(crate::prefetch::prefetch);
+        self.send_queue.oldest().map(prefetch);
     }
 
     /// Returns whether every message that was posted to this QP has ended.
@@ -344,9 +364,8 @@ impl QueuePair {
         let frame = segment.payload + cx.fabric.data_header;
         if OPTIONS && let Some(sprayer) = self.sprayer.as_ref().filter(|it| it.has_several_ports())
         {
-            let rate = sprayer.rate_of(self.attrs.port, cx);
-            let sizes = (frame, segment.span);
-            self.rate_limiter.on_sent_on_one_of_several(cx.now, sizes, rate, cx.fabric);
+            let (sizes, slack) = ((frame, segment.span), sprayer.slack(self.attrs.port, frame, cx));
+            self.rate_limiter.on_sent_on_one_of_several(cx.now, sizes, slack, cx.fabric);
         } else {
             self.rate_limiter.on_sent(cx.now, frame, segment.span, cx.fabric);
         }
@@ -377,10 +396,9 @@ impl QueuePair {
         if !self.send_queue.awaits_ack()
             || self.is_ack_deferred(self.in_flight::<OPTIONS>(), cx.fabric)
         {
-            self.rto_started_at = cx.now;
-            self.last_progress_at = cx.now;
+            self.restarted_at = cx.now;
         } else if self.send_queue.in_flight() == Bytes::ZERO {
-            self.rto_started_at = cx.now;
+            self.rto_restarted_at = cx.now;
         }
     }
 
@@ -412,6 +430,7 @@ impl QueuePair {
             is_marked: false,
             ack_request: true,
             coalesced: 0,
+            early: [0; 4],
             is_routine: false,
             ends_message: false,
             telemetry: None,
@@ -421,7 +440,6 @@ impl QueuePair {
 
     /// Processes an ACK, a NAK, a CNP or a grant that has arrived on `port`, and adds the messages
     /// that it completes to `cq`.
-    #[inline(always)]
     pub fn on_reply(
         &mut self,
         port: PortId,
@@ -443,7 +461,26 @@ impl QueuePair {
             Some(QpProbe::Rtt) => return self.on_rtt_answer(rtt, cx),
             Some(QpProbe::Loss) | None => {}
         }
-        self.stop_speculating();
+        let newly_acked = self.on_feedback::<true>(reply.kind, port, reply, cx);
+        if self.may_have_ended_a_message::<true>() {
+            self.complete_acked(newly_acked, cq, cx);
+        }
+    }
+
+    /// Processes a `reply` of this `kind`, which is an ACK, a NAK or a CNP, except that it ends no message.
+    /// Returns how many bytes it acknowledges for the first time.
+    #[inline(always)]
+    fn on_feedback<const OPTIONS: bool>(
+        &mut self,
+        kind: Kind,
+        port: PortId,
+        reply: &Packet,
+        cx: &mut Context<'_>,
+    ) -> Bytes {
+        let rtt = reply.age(cx.now);
+        if OPTIONS {
+            self.stop_speculating();
+        }
         let mut newly_acked = self.send_queue.acknowledge(reply.offset, cx.fabric);
         if newly_acked > Bytes::ZERO {
             self.note_progress(cx.now);
@@ -454,20 +491,19 @@ impl QueuePair {
         // after `snd_una` last moved, the receiver has lost its state, so rewind to the offset that
         // it asks for.
         let is_below_snd_una = reply.offset < self.send_queue.snd_una();
-        match reply.kind {
+        match kind {
             Kind::Ack | Kind::Nak if is_below_snd_una && cx.now - rtt > self.snd_una_moved_at => {
                 self.rewind(reply.offset, cx);
             }
             Kind::Ack => {
-                if let Some(scoreboard) = &mut self.scoreboard {
-                    let ext = reply.ext.iter();
-                    let early =
-                        ext.flat_map(|ext| ext.early.iter().chain(&ext.also_early).copied());
-                    newly_acked = scoreboard.on_ack(cx.now, rtt, reply.offset, early);
+                if OPTIONS && let Some(scoreboard) = &mut self.scoreboard {
+                    newly_acked = scoreboard.on_ack(cx.now, rtt, reply.offset);
+                    let span = cx.fabric.full_span();
+                    reply.for_each_early(span, |at| newly_acked += scoreboard.on_early(at, span));
                     // While a lossy queue lets new packets through, their ACKs show which ones to
                     // resend. A timeout would forget that, and fill the queue with duplicates.
                     if newly_acked > Bytes::ZERO && !cx.is_lossless(self.attrs.priority) {
-                        self.rto_started_at = cx.now;
+                        self.rto_restarted_at = cx.now;
                     }
                     if let Some(sprayer) = &mut self.sprayer {
                         sprayer.selector_of(port).on_ack(reply.entropy, reply.is_marked);
@@ -479,13 +515,13 @@ impl QueuePair {
                 // so it counts as progress. The number of such packets is finite, so a message that
                 // is really stuck still fails.
                 if self.has_timed_out && cx.now - rtt <= self.snd_una_moved_at {
-                    self.last_progress_at = cx.now;
+                    self.progress_noted_at = cx.now;
                 }
                 let ack = Ack {
                     acked: self.send_queue.snd_una() + self.rewound,
                     newly_acked,
                     sent: self.send_queue.snd_nxt() + self.rewound,
-                    in_flight: self.in_flight::<true>(),
+                    in_flight: self.in_flight::<OPTIONS>(),
                     coalesced: reply.coalesced,
                     is_marked: reply.is_marked,
                     rtt,
@@ -499,18 +535,22 @@ impl QueuePair {
             Kind::Cnp => self.rate_limiter.signal(cx.now, CcEvent::Cnp, cx.fabric),
             _ => {}
         }
-        self.last_rtt = rtt;
+        self.last_rtt_ns = reply.age_in_nanos(cx.now);
         if !self.has_recorded_backoff && self.rate_limiter.is_backed_off(rtt) {
             self.record_backoff(cx);
         }
-        if self.send_queue.may_have_acked_a_message() || self.has_work_requests {
-            self.complete_acked(newly_acked, cq, cx);
-        }
+        newly_acked
+    }
+
+    /// Returns false if [`Self::complete_acked`] is sure to do nothing, and the QP has messages.
+    #[inline(always)]
+    fn may_have_ended_a_message<const OPTIONS: bool>(&self) -> bool {
+        self.send_queue.may_have_acked_a_message() || (OPTIONS && self.has_work_requests)
     }
 
     /// Ends the messages that a reply has completed, which acknowledged so many bytes for the first time.
     #[inline(never)]
-    fn complete_acked(
+    pub fn complete_acked(
         &mut self,
         newly_acked: Bytes,
         cq: &mut CompletionQueue,
@@ -537,8 +577,7 @@ impl QueuePair {
     /// Restarts the QP's timers, and ends its retries, because `snd_una` has moved.
     #[inline(always)]
     fn note_progress(&mut self, now: Time) {
-        self.rto_started_at = now;
-        self.last_progress_at = now;
+        self.restarted_at = now;
         self.snd_una_moved_at = now;
         if std::mem::take(&mut self.retry_count) > 0 {
             self.backoff_until = self.backoff_until.min(now);
@@ -597,19 +636,22 @@ impl QueuePair {
     }
 
     /// Chooses what to send next. Under selective repeat, lost packets go before new ones.
+    #[inline(always)]
     fn take_segment(&mut self, cx: &Context<'_>) -> Segment {
-        let segment = match self.scoreboard.as_mut().and_then(|it| it.take_lost()) {
+        let Some(scoreboard) = &mut self.scoreboard else {
+            return self.send_queue.take_segment(cx.fabric);
+        };
+        let segment = match scoreboard.take_lost() {
             Some(offset) => {
-                if self.is_waiting_to_resend() {
-                    self.rto_started_at = cx.now;
+                std::hint::cold_path();
+                if scoreboard.is_oldest_trimmed() {
+                    self.rto_restarted_at = cx.now;
                 }
                 self.send_queue.resend_segment(offset, cx.fabric)
             }
             None => self.send_queue.take_segment(cx.fabric),
         };
-        if let Some(scoreboard) = &mut self.scoreboard {
-            scoreboard.on_sent(cx.now, segment.offset, segment.span);
-        }
+        scoreboard.on_sent(cx.now, segment.offset, segment.span, cx.fabric);
         segment
     }
 
@@ -651,6 +693,7 @@ impl QueuePair {
     /// Records that congestion control has slowed the QP down, for each of its messages that has no
     /// such record yet. Messages that wait in the send queue are delayed as much as the one being
     /// sent.
+    #[cold]
     fn record_backoff(&mut self, cx: &mut Context<'_>) {
         self.has_recorded_backoff = true;
         for id in self.send_queue.mark_backed_off() {
@@ -672,9 +715,9 @@ mod tests {
     use crate::prefetch::CACHE_LINE;
 
     #[test]
-    fn what_sending_needs_is_in_the_lines_that_are_prefetched() {
-        let start = offset_of!(QueuePair, send_queue) + SendQueue::PER_MESSAGE_BYTES;
-        let end = offset_of!(QueuePair, rate_limiter) + RateLimiter::PER_PACKET_BYTES;
-        assert_eq!(start / CACHE_LINE..end.div_ceil(CACHE_LINE), QueuePair::SENDING_LINES);
+    fn a_packet_of_a_burst_touches_one_cache_line() {
+        let start = offset_of!(QueuePair, send_queue) + SendQueue::BURST_OFFSET;
+        let end = offset_of!(QueuePair, rate_limiter) + size_of::<Time>();
+        assert_eq!(start / CACHE_LINE..end.div_ceil(CACHE_LINE), BURST_LINE..BURST_LINE + 1);
     }
 }

@@ -61,7 +61,7 @@ impl QueuePair {
                 || (!self.has_several_ports() && ports.any(|port| port != self.attrs.port))
         };
         // A QP that is still backing off from an earlier timeout must stay silent.
-        let is_due = self.rto_started_at == cx.now
+        let is_due = self.rto_started_at() == cx.now
             && self.has_retried_repeatedly()
             && has_choice()
             && self.is_stalled_for_long(cx)
@@ -122,10 +122,11 @@ impl QueuePair {
         tx_ports: &mut [TxPort],
         cx: &Context<'_>,
     ) {
+        let last_progress_at = self.last_progress_at();
         let Some(search) = &mut self.path_search else { return };
         let Some(began_at) = search.unanswered_since.take() else { return };
         // If the QP has made progress since it began to search, its present path works.
-        if self.last_progress_at >= began_at {
+        if last_progress_at >= began_at {
             return;
         }
         search.moved_at = cx.now;
@@ -147,9 +148,10 @@ impl QueuePair {
     /// through, so it gives more time only once for each stall, and not to a QP that is being trimmed
     /// or whose receiver has forgotten it.
     pub(super) fn extend_after_last_try(&mut self, answer: &Packet, cx: &Context<'_>) {
+        let last_progress_at = self.last_progress_at();
         let Some(search) = &mut self.path_search else { return };
-        if search.last_try_at.is_some_and(|at| at > self.last_progress_at)
-            && search.extended_at.is_none_or(|at| at <= self.last_progress_at)
+        if search.last_try_at.is_some_and(|at| at > last_progress_at)
+            && search.extended_at.is_none_or(|at| at <= last_progress_at)
             && !self.trim_recovery.is_recovering
             && answer.offset >= self.send_queue.head_offset()
         {
@@ -164,6 +166,6 @@ impl QueuePair {
     fn is_stalled_for_long(&self, cx: &Context<'_>) -> bool {
         let backlog = self.send_queue.tail_offset() - self.send_queue.snd_una();
         let rtos = if backlog > cx.fabric.full_span() { 2 } else { 3 };
-        cx.now - self.last_progress_at >= self.timers(cx).rto * rtos
+        cx.now - self.last_progress_at() >= self.timers(cx).rto * rtos
     }
 }

@@ -49,7 +49,7 @@ impl QueuePair {
     /// Sends a keepalive if a check is due. Returns when the next check is due, which is never if
     /// the RTO must be restarted first.
     pub(super) fn check_plane(&mut self, tx_port: &mut TxPort, cx: &mut Context<'_>) -> Time {
-        let due_at = self.rto_started_at + self.check_delay(cx);
+        let due_at = self.rto_started_at() + self.check_delay(cx);
         let Some(check) = &mut self.plane_check else { return Time::NEVER };
         if due_at > cx.now {
             return due_at;
@@ -72,6 +72,6 @@ impl QueuePair {
     /// Returns whether the plane has been checked since the RTO was restarted, and has not answered.
     pub(super) fn is_plane_silent(&self) -> bool {
         let check = self.plane_check.as_ref();
-        check.is_some_and(|it| it.is_unanswered && it.checked_at > self.rto_started_at)
+        check.is_some_and(|it| it.is_unanswered && it.checked_at > self.rto_started_at())
     }
 }

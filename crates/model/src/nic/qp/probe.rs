@@ -85,7 +85,7 @@ impl QueuePair {
 
     /// Returns the time from which `nic.give_up_after` is counted.
     pub(super) fn stalled_since(&self) -> Time {
-        self.last_progress_at.max(self.kept_alive_at)
+        self.last_progress_at().max(self.kept_alive_at)
     }
 
     /// Processes the answer to a keepalive, which shows that the path works. Unless the QP is
@@ -117,7 +117,7 @@ impl QueuePair {
     pub(super) fn shows_loss(&self, nak: &Packet, rtt: Duration, cx: &Context<'_>) -> bool {
         let is_stale = rtt >= cx.now - self.went_back_at;
         let may_have_overtaken = !cx.fabric.settings.has_one_path_per_qp()
-            && cx.now - self.last_progress_at < rtt * ROUND_TRIPS_FOR_REORDERING;
+            && cx.now - self.last_progress_at() < rtt * ROUND_TRIPS_FOR_REORDERING;
         nak.probe().is_none() || !(is_stale || may_have_overtaken)
     }
 

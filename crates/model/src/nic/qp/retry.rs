@@ -41,14 +41,14 @@ impl QueuePair {
         // If the QP awaits no ACK, has credit and its port is not blocked, it is only waiting for
         // its pacer or its turn. That must not make a message fail.
         if !self.awaits_ack(cx.fabric) && !is_port_blocked && !self.lacks_credit() {
-            self.last_progress_at = cx.now;
+            self.progress_noted_at = cx.now;
             self.report_progress(cx);
         }
         let last_try_at = self.last_try_at(cx);
-        let has_rto_expired = self.rto_started_at + self.rto(cx) <= cx.now;
+        let has_rto_expired = self.rto_started_at() + self.rto(cx) <= cx.now;
         if has_rto_expired || last_try_at <= cx.now {
             let is_plane_silent = self.is_plane_silent();
-            self.rto_started_at = cx.now;
+            self.rto_restarted_at = cx.now;
             if self.awaits_ack(cx.fabric) {
                 self.suspect_ports();
             }
@@ -101,7 +101,7 @@ impl QueuePair {
                     .check_plane(tx_port, cx)
                     .min(self.keep_request_alive(tx_port, cx))
                     .min(self.ask_for_more_time(tx_port, cx));
-                let next_try = (self.rto_started_at + self.rto(cx)).min(self.last_try_at(cx));
+                let next_try = (self.rto_started_at() + self.rto(cx)).min(self.last_try_at(cx));
                 return deadline.min(next_try).min(next_check);
             }
             let wqe = self.send_queue.abandon_oldest(cx.fabric).expect("there is an oldest");
@@ -135,7 +135,7 @@ impl QueuePair {
         // A QP that has just resent a trimmed packet has a working path, and is trying anyway.
         let is_resending_trims = self.trim_recovery.is_recovering && self.retry_count == 0;
         let is_needed =
-            self.rto_started_at + margin * (1 + u64::from(is_resending_trims)) < deadline;
+            self.rto_started_at() + margin * (1 + u64::from(is_resending_trims)) < deadline;
         if is_needed { deadline - margin } else { Time::NEVER }
     }
 
@@ -148,7 +148,7 @@ impl QueuePair {
     /// credit had gone unanswered. The timer also fires between RTOs, and then this is false.
     pub fn has_timed_out_at(&self, time: Time) -> bool {
         let has_asked_in_vain = self.lacks_credit() && self.has_asked_for_credit_repeatedly();
-        self.rto_started_at == time && (self.went_back_at == time || has_asked_in_vain)
+        self.rto_started_at() == time && (self.went_back_at == time || has_asked_in_vain)
     }
 
     /// Returns whether the QP has retried the same packet, or the same request for credit, more
@@ -192,10 +192,12 @@ impl QueuePair {
         let rto = self.timers(cx).rto;
         let has_waited = rtt >= rto && cx.is_lossless(self.attrs.priority);
         let span_at = |offset| queue.resend_segment(offset, cx.fabric).span;
-        let early = reply.ext.as_ref().and_then(|ext| ext.early);
+        let early = || reply.own_early(cx.fabric.full_span());
         let is_as_large =
             |at| (snd_una..queue.tail_offset()).contains(&at) && span_at(at) >= span_at(snd_una);
-        if has_waited || (cx.now - self.last_progress_at >= rto && early.is_some_and(is_as_large)) {
+        if has_waited
+            || (cx.now - self.last_progress_at() >= rto && early().is_some_and(is_as_large))
+        {
             self.kept_alive_at = cx.now;
         }
     }
@@ -249,7 +251,7 @@ impl QueuePair {
         self.send_queue.go_back(cx.fabric);
         *self = Self {
             send_queue: std::mem::take(&mut self.send_queue),
-            last_progress_at: self.stalled_since(),
+            progress_noted_at: self.stalled_since(),
             // A QP that awaits no ACK is not counted as stalled, so the ACKs remain awaited.
             ack_requests: self.ack_requests,
             pacing_timer_at: self.pacing_timer_at,

@@ -1,10 +1,12 @@
 //! A QP's turns at its port: sending one packet, and then waiting in the port's queue or for a timer.
 
-use super::burst::Burst;
 use super::{QpAttrs, QueuePair, SendCounters};
 use crate::context::Context;
+use crate::ids::PortId;
 use crate::nic::tx_port::TxPort;
+use crate::packet::{Kind, Packet};
 use crate::timer_queue::QpTimerQueue;
+use crate::units::Bytes;
 
 impl QueuePair {
     /// Sends one packet on the QP's idle port, which has just dequeued it, and schedules the QP again.
@@ -17,13 +19,35 @@ impl QueuePair {
         pacing_timers: &mut QpTimerQueue,
         cx: &mut Context<'_>,
     ) {
-        if self.is_in_burst(cx.now) {
-            self.continue_burst(&mut tx_ports[self.attrs.port.index()], counters, cx);
-        } else if self.has_options {
-            out_of_line(|| self.take_turn_with::<true>(tx_ports, counters, pacing_timers, cx));
+        if self.has_options {
+            self.take_turn_with::<true>(tx_ports, counters, pacing_timers, cx);
         } else {
-            out_of_line(|| self.take_turn_with::<false>(tx_ports, counters, pacing_timers, cx));
+            self.take_turn_with::<false>(tx_ports, counters, pacing_timers, cx);
         }
+    }
+
+    /// Processes an ACK without an extension that has arrived on `port`, and schedules the QP. Returns the QP's
+    /// port. If the ACK may have ended a message, this instead also returns the bytes that it has newly
+    /// acknowledged, and the caller must go on with [`Self::complete_acked`].
+    #[inline(always)]
+    pub fn take_ack<const OPTIONS: bool>(
+        &mut self,
+        port: PortId,
+        ack: &Packet,
+        tx_ports: &mut [TxPort],
+        pacing_timers: &mut QpTimerQueue,
+        cx: &mut Context<'_>,
+    ) -> (PortId, Option<Bytes>) {
+        self.end_burst();
+        let newly_acked = self.on_feedback::<OPTIONS>(Kind::Ack, port, ack, cx);
+        if self.may_have_ended_a_message::<OPTIONS>() {
+            return (self.attrs.port, Some(newly_acked));
+        }
+        self.record_samples(cx);
+        if !self.is_queued {
+            self.schedule_with::<OPTIONS>(tx_ports, pacing_timers, cx);
+        }
+        (self.attrs.port, None)
     }
 
     /// Queues the QP at its port, if it may send as soon as that port is free. Otherwise, sets its
@@ -37,18 +61,28 @@ impl QueuePair {
         pacing_timers: &mut QpTimerQueue,
         cx: &mut Context<'_>,
     ) {
-        self.burst = Burst::default();
+        self.end_burst();
         if self.is_queued {
             return;
         }
         if self.has_options {
-            out_of_line(|| self.schedule_with::<true>(tx_ports, pacing_timers, cx));
+            self.schedule_with_options(tx_ports, pacing_timers, cx);
         } else {
             self.schedule_with::<false>(tx_ports, pacing_timers, cx);
         }
     }
 
-    #[inline(always)]
+    #[inline(never)]
+    fn schedule_with_options(
+        &mut self,
+        tx_ports: &mut [TxPort],
+        pacing_timers: &mut QpTimerQueue,
+        cx: &mut Context<'_>,
+    ) {
+        self.schedule_with::<true>(tx_ports, pacing_timers, cx);
+    }
+
+    #[inline(never)]
     fn take_turn_with<const OPTIONS: bool>(
         &mut self,
         tx_ports: &mut [TxPort],
@@ -65,8 +99,8 @@ impl QueuePair {
             tx_port.link.transmit(packet, cx);
         }
         self.schedule_with::<OPTIONS>(tx_ports, pacing_timers, cx);
-        self.burst = Burst::default();
-        if !OPTIONS && may_send && self.is_queued {
+        self.end_burst();
+        if !OPTIONS && cx.fabric.ack_interval > 1 && may_send && self.is_queued {
             let link = &tx_ports[self.attrs.port.index()].link;
             self.plan_burst(link.next_rate_change(cx.now), cx.fabric);
         }
@@ -91,7 +125,7 @@ impl QueuePair {
             return tx_port.enqueue_qp(self.attrs);
         }
         let mut pacing_timer_at = ready_at.min(next_tick);
-        if OPTIONS {
+        if OPTIONS && self.credit_requester.is_some() {
             pacing_timer_at = pacing_timer_at.min(self.request_credit_if_due(tx_port, cx));
         }
         if pacing_timer_at < self.pacing_timer_at {
@@ -99,10 +133,4 @@ impl QueuePair {
             pacing_timers.add(pacing_timer_at, id);
         }
     }
-}
-
-/// Does `work` in a function of its own, so that its caller stays small.
-#[inline(never)]
-fn out_of_line(work: impl FnOnce()) {
-    work();
 }

@@ -24,13 +24,15 @@ impl QueuePair {
 
     /// As [`Self::next_send_time`], but also moves the QP to the best port for its next packet. The QP
     /// must not be in the queue of a port.
-    #[inline(never)]
+    #[inline(always)]
     pub fn next_send_time_and_port(
         &mut self,
         tx_ports: &mut [TxPort],
         cx: &mut Context<'_>,
     ) -> (Time, Time) {
-        let next_check = self.check_planes(tx_ports, cx);
+        let expects_loss = self.scoreboard.as_ref().is_some_and(|it| it.expects_loss());
+        let is_at_ease = expects_loss && self.sprayer.as_ref().is_some_and(|it| it.is_at_ease());
+        let next_check = if is_at_ease { Time::NEVER } else { self.check_planes(tx_ports, cx) };
         let (ready_at, next_tick) = self.next_send_time::<true>(cx);
         self.take_best_port(ready_at, tx_ports, cx);
         (ready_at, next_tick.min(next_check))
@@ -38,16 +40,18 @@ impl QueuePair {
 
     /// Sends the probes that are due, and moves the QP to the best port for a packet that may not start
     /// before `ready_at`.
+    #[inline(always)]
     fn take_best_port(&mut self, ready_at: Time, tx_ports: &mut [TxPort], cx: &mut Context<'_>) {
         // A tail loss probe and a repeated request for credit are signs of loss too.
-        let is_asking_again = self.lacks_credit()
-            && self.credit_requester.as_ref().is_some_and(|it| it.next_retry() <= cx.now);
+        let is_asking_again =
+            self.credit_requester.as_ref().is_some_and(|it| it.next_retry() <= cx.now)
+                && self.lacks_credit();
         let is_probing = self.scoreboard.as_ref().is_some_and(|it| it.is_probing());
         let Some(sprayer) = &mut self.sprayer else { return };
         let is_suspected = std::mem::take(&mut sprayer.suspects_a_port);
         let is_suspected = is_suspected || is_asking_again || is_probing;
 
-        if is_suspected || tx_ports.iter().any(|it| !it.silences.is_empty()) {
+        if is_suspected || tx_ports.iter().any(TxPort::has_silences) {
             self.probe_ports(is_suspected, QpProbe::Path, tx_ports, cx);
         }
         let Some(sprayer) = &self.sprayer else { return };
@@ -59,6 +63,7 @@ impl QueuePair {
     ///
     /// A congested port can be silent too, so the QP asks with probes that no data holds up. If only
     /// some are answered, the other planes are dead.
+    #[inline(never)]
     fn check_planes(&mut self, tx_ports: &mut [TxPort], cx: &mut Context<'_>) -> Time {
         let Some(expects_loss) = self.scoreboard.as_ref().map(|it| it.expects_loss()) else {
             return Time::NEVER;
@@ -102,8 +107,8 @@ impl QueuePair {
         let Some(sprayer) = &self.sprayer else { return Time::NEVER };
         let long_stall = self.base_rtt() * ROUND_TRIPS_OF_STALL;
         // The wait doubles while the stall lasts.
-        let since = self.last_progress_at.max(sprayer.planes_probed_at);
-        let due_at = since + long_stall.max(since - self.last_progress_at);
+        let since = self.last_progress_at().max(sprayer.planes_probed_at);
+        let due_at = since + long_stall.max(since - self.last_progress_at());
         if cx.now < due_at {
             return due_at;
         }
@@ -123,9 +128,9 @@ impl QueuePair {
     /// Returns the QP's ports that are down, or whose probes are overdue.
     fn silent_ports(&self, tx_ports: &[TxPort], cx: &Context<'_>) -> Vec<PortId> {
         let is_silent = |port: &PortId| {
-            let TxPort { link, silences, .. } = &tx_ports[port.index()];
-            !link.is_usable()
-                || silences.silent_for(self.attrs.dst, self.patience(), cx.now) > Duration::ZERO
+            let tx_port = &tx_ports[port.index()];
+            !tx_port.link.is_usable()
+                || tx_port.silent_for(self.attrs.dst, self.patience(), cx.now) > Duration::ZERO
         };
         self.sprayer.iter().flat_map(|it| it.ports()).filter(is_silent).collect()
     }
@@ -144,7 +149,7 @@ impl QueuePair {
         let is_any_alive = dead.len() < sprayer.ports().count();
         let left_at = dead.iter().filter_map(|&port| sprayer.used_at(port)).max();
         let Some(left_at) = left_at.filter(|_| is_any_alive) else { return };
-        if scoreboard.lose_sent_by(left_at)
+        if scoreboard.lose_sent_by(left_at, cx.fabric)
             && let Some(credit_requester) = &mut self.credit_requester
         {
             credit_requester.on_loss();
@@ -171,12 +176,9 @@ impl QueuePair {
         for port in self.sprayer.iter().flat_map(|it| it.ports()) {
             let tx_port = &mut tx_ports[port.index()];
             if tx_port.link.is_usable()
-                && tx_port.silences.take_probe(
-                    self.attrs.dst,
-                    are_suspected,
-                    self.patience(),
-                    cx.now,
-                )
+                && tx_port.edit_silences(|it| {
+                    it.take_probe(self.attrs.dst, are_suspected, self.patience(), cx.now)
+                })
             {
                 self.probe_port(port, kind, tx_ports, cx);
             }
@@ -228,6 +230,7 @@ impl QueuePair {
         }
     }
 
+    #[inline(always)]
     fn patience(&self) -> Duration {
         self.base_rtt() * ROUND_TRIPS_FOR_ANSWER
     }

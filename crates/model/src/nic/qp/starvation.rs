@@ -29,7 +29,7 @@ impl QueuePair {
             && !timers.counts_tries
             && self.scoreboard.is_none()
             && !cx.is_lossless(self.attrs.priority)
-            && self.rto_started_at >= self.stalled_since() + starved_after
+            && self.rto_started_at() >= self.stalled_since() + starved_after
     }
 
     /// Returns the RTO that now applies to the QP.

@@ -61,7 +61,9 @@ impl QueuePair {
         let (Some(scoreboard), Some(info)) = (&mut self.scoreboard, nack.trim_info()) else {
             return;
         };
-        let Some(trimmed) = scoreboard.on_trim(cx.now, nack.offset, nack.stamp) else { return };
+        let Some(trimmed) = scoreboard.on_trim(cx.now, nack.offset, nack.stamp, cx.fabric) else {
+            return;
+        };
         // All paths share the last hop, so a trim there says nothing against this one.
         if let Some(path_selector) = self.sprayer.as_mut().map(|it| it.selector_of(port)) {
             if info.is_last_hop && !nack.is_marked {
@@ -93,7 +95,7 @@ impl QueuePair {
     fn note_trim(&mut self, cx: &Context<'_>) {
         self.trim_recovery.is_recovering = true;
         let base_rtt = self.base_rtt();
-        if cx.now < self.last_progress_at + base_rtt.max(self.last_rtt) * STARVED_ROUND_TRIPS {
+        if cx.now < self.last_progress_at() + base_rtt.max(self.last_rtt()) * STARVED_ROUND_TRIPS {
             return;
         }
         // NACKs keep the RTO from expiring, so they must do what keepalives do after an RTO.
