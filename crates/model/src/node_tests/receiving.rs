@@ -91,7 +91,7 @@ fn a_duplicate_is_acknowledged_again_and_not_delivered() {
 fn under_selective_repeat_out_of_order_packets_are_buffered_and_acknowledged_selectively() {
     let mut host = selective();
     let acks = arrive(&mut host, 0, &[3, 1, 0, 2]).packets(0).into_iter();
-    let acks = acks.map(|(_, ack)| (ack.offset, ack.ext.and_then(|ext| ext.early)));
+    let acks = acks.map(|(_, ack)| (ack.offset, ack.own_early(SPAN)));
     let expected = [(0, Some(3)), (0, Some(1)), (2, None), (4, None)];
     assert!(acks.eq(expected.map(|(next, early)| (SPAN * next, early.map(|it| SPAN * it)))));
     assert_eq!(delivered(&host), [(20, 0), (30, 1)]);
@@ -301,9 +301,10 @@ fn a_coalesced_ack_reports_every_packet_that_still_waits_beyond_a_gap() {
     });
     arrive_unrequested(&mut host, &[1, 5, 0, 3], &[]);
     let [(30, ack)] = &host.packets(0)[..] else { panic!("expected one ACK, after four packets") };
-    let ext = ack.ext.as_ref().unwrap();
-    assert_eq!((ack.offset, ext.early), (SPAN * 2, Some(SPAN * 3)));
-    assert_eq!(ext.also_early, [SPAN * 5]);
+    assert_eq!((ack.offset, ack.own_early(SPAN)), (SPAN * 2, Some(SPAN * 3)));
+    let mut early = Vec::new();
+    ack.for_each_early(SPAN, |offset| early.push(offset));
+    assert_eq!(early, [SPAN * 3, SPAN * 5]);
 }
 
 #[test]
