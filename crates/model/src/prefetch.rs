@@ -52,16 +52,16 @@ pub(crate) fn prefetch_beyond<T>(list: &[T], items: usize) {
     prefetch_line(list.as_ptr_range().end.wrapping_add(items).cast());
 }
 
-/// Prefetches one cache line for writing. A line that another core wrote last would otherwise be
-/// requested twice: once to read it, and again to own it.
+/// Prefetches one cache line into the second-level cache. Zen 4 drops prefetches into the first level once about 24
+/// are under way, and the engine asks for more at a time. `journal/1121-prefetches-that-are-dropped.md` has the measurements.
 #[cfg(all(target_arch = "x86_64", not(miri)))]
 #[expect(unsafe_code, reason = "stable Rust has no safe prefetch")]
 #[inline(always)]
 fn prefetch_line(address: *const u8) {
-    // SAFETY: every x86-64 processor since 2006 has this instruction or ignores it. It is a hint, which
+    // SAFETY: every x86-64 processor has this instruction. It is a hint, which
     // changes nothing that the program can see and cannot fault, whatever the address.
     unsafe {
-        std::arch::asm!("prefetchw [{}]", in(reg) address, options(nostack, preserves_flags, readonly));
+        std::arch::asm!("prefetcht2 [{}]", in(reg) address, options(nostack, preserves_flags, readonly));
     }
 }
 

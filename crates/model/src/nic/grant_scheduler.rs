@@ -206,7 +206,9 @@ impl GrantScheduler {
     /// that this host is alive.
     pub fn on_demand(&mut self, port: PortId, packet: &Packet, now: Time) -> Option<Grant> {
         let peer = (packet.src, packet.qp);
-        self.record_demand(peer, port, packet.entropy, packet.ext.as_ref()?.demand, now);
+        let of_selective_ack = (packet.early != [0; 4]).then(CreditDemand::default);
+        let demand = packet.ext.as_ref().map(|ext| ext.demand).or(of_selective_ack)?;
+        self.record_demand(peer, port, packet.entropy, demand, now);
         // The sender of a trimmed packet needs credit to resend it, and has not asked for that.
         if packet.kind == Kind::Trimmed && self.max_unasked.is_some() {
             self.give_turn(peer, now);
