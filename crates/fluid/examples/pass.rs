@@ -13,7 +13,8 @@ use std::hash::Hasher;
 use std::time::Instant;
 
 use fabric_fluid::Fluid;
-use fabric_model::record::Event;
+use fabric_model::ids::TagId;
+use fabric_model::record::{Event, Record};
 use fabric_model::units::{Duration, Time};
 use fabric_scenario::{Request, Scenario};
 
@@ -40,22 +41,33 @@ fn main() -> Result<(), Box<dyn Error>> {
         let until = fluid.next_event().max(fluid.now()).next_multiple(SLOT).min(stop);
         transmissions += fluid.advance(until, threads.parse()?, &mut records).transmissions;
         hash.write(&postcard::to_stdvec(&records)?);
-        for record in records.drain(..) {
-            match record.event {
-                Event::Ended { message, .. } => ends.insert(message.tag, record.at),
-                Event::SlicesEnded(slices) => ends.insert(slices.first.tag, slices.delivered),
-                _ => None,
-            };
-        }
+        note_ends(&mut records, &mut ends);
         if fluid.now() >= next_report {
             println!("{} after {:.1?}: {transmissions}", fluid.now().elapsed(), began.elapsed());
             next_report = fluid.now() + BETWEEN_REPORTS;
         }
     }
+    note_ends(&mut fluid.pending_records(), &mut ends);
     for (tag, end) in ends {
         println!("{} ends at {}", experiment.tags[tag.0 as usize], end.elapsed());
     }
     let (step, seconds) = (fluid.step(), began.elapsed().as_secs_f64());
-    println!("{:016x} {transmissions} in steps of {step} to {}, {seconds:.2} s", hash.finish(), fluid.now().elapsed());
+    println!(
+        "{:016x} {transmissions} in steps of {step} to {}, {seconds:.2} s",
+        hash.finish(),
+        fluid.now().elapsed()
+    );
     Ok(())
+}
+
+/// Takes the `records` away, and notes when each tag has last delivered.
+fn note_ends(records: &mut Vec<Record>, ends: &mut BTreeMap<TagId, Time>) {
+    for record in records.drain(..) {
+        let (tag, at) = match record.event {
+            Event::Ended { message, .. } => (message.tag, record.at),
+            Event::SlicesEnded(slices) => (slices.first.tag, slices.delivered),
+            _ => continue,
+        };
+        ends.entry(tag).and_modify(|end| *end = at.max(*end)).or_insert(at);
+    }
 }

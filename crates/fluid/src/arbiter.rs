@@ -6,7 +6,7 @@
 use crate::classes::{self, ByClass};
 use crate::clock::Step;
 use crate::context::Context;
-use crate::qp::{Allowance, Qp};
+use crate::qp::{Allowance, Qp, Turns};
 
 /// A QP that may send in this step. Times are picoseconds since the step began.
 #[derive(Debug)]
@@ -14,6 +14,8 @@ pub(crate) struct Sender {
     qp: u32,
 
     class: u8,
+    /// For how many QPs it sends: its members, and the others whose turn it is not.
+    weight: f64,
     /// The highest rate and the most bytes that the QP may still send.
     max_rate: f64,
     allowed: f64,
@@ -28,12 +30,13 @@ pub(crate) struct Sender {
 
 impl Sender {
     #[inline]
-    pub fn new(qp: &Qp, allowance: Allowance, cx: &Context<'_>) -> Self {
+    pub fn new(qp: &Qp, allowance: Allowance, turns: Turns, cx: &Context<'_>) -> Self {
         let (posted_at, left) = qp.next_to_send().expect("a QP with an allowance has a message");
         Self {
             qp: qp.slot,
 
             class: qp.class,
+            weight: f64::from(qp.control.members) * f64::from(turns.stride),
             max_rate: allowance.rate,
             allowed: allowance.bytes,
             ready_at: (posted_at.max(allowance.from) - cx.step.from) as i64 as f64,
@@ -135,14 +138,15 @@ fn allot(senders: &mut [Sender], now: f64, capacity: f64, cx: &Context<'_>) -> u
     (0..cx.net.classes.len()).map(|class| fill(senders, class as u8, shares[class])).sum()
 }
 
-/// Cuts the rates of one `class` down to their max-min fair shares, and returns how many were cut.
+/// Cuts the rates of one `class` down to their weighted max-min fair shares, and returns how many were cut.
 fn fill(senders: &mut [Sender], class: u8, capacity: f64) -> u32 {
     let (mut level, mut count) = (0.0, u32::MAX);
     loop {
-        let (mut above, mut left) = (0, capacity);
+        let (mut above, mut weight, mut left) = (0, 0.0, capacity);
         for sender in senders.iter().filter(|it| it.class == class) {
-            if sender.rate > level {
+            if sender.rate > level * sender.weight {
                 above += 1;
+                weight += sender.weight;
             } else {
                 left -= sender.rate;
             }
@@ -152,10 +156,10 @@ fn fill(senders: &mut [Sender], class: u8, capacity: f64) -> u32 {
         } else if above >= count {
             break;
         }
-        (level, count) = (left.max(0.0) / f64::from(above), above);
+        (level, count) = (left.max(0.0) / weight, above);
     }
     for sender in senders.iter_mut().filter(|it| it.class == class) {
-        sender.rate = sender.rate.min(level);
+        sender.rate = sender.rate.min(level * sender.weight);
     }
     count
 }

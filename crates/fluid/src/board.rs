@@ -42,6 +42,8 @@ pub(crate) struct Board {
     pub late_round_trips: Vec<Count>,
     /// Send: whether a QP has had messages while faults left its port no way to the receiver.
     pub has_disconnected: Flag,
+    /// Send: whether the data or the ACKs of a QP have had a link that corrupts bits at some time.
+    pub has_corruption: Flag,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -148,6 +150,7 @@ impl Board {
             bursts: vec![Bursts::default(); links],
             late_round_trips: vec![Count::default(); TAG_BUCKETS],
             has_disconnected: Flag::default(),
+            has_corruption: Flag::default(),
         }
     }
 

@@ -80,6 +80,9 @@ impl Way {
         let route = address
             .and_then(|it| net.routing.route(it, &net.links, &mut by_hash))
             .unwrap_or_default();
+        if net.corruption.ever_strikes(&route.data) {
+            cx.board.has_corruption.set(true);
+        }
         Self {
             latency: route.there(net.on_wire(message.bytes)),
             links: route.data,

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::board::PLACES;
 use crate::clock::{NEVER, Picos};
 use crate::context::Context;
+use crate::joins::Joins;
 use crate::routing::Hops;
 
 /// The end of a QP's oldest message, of which its sender learns at a known time.
@@ -27,6 +28,8 @@ pub(crate) struct Completions {
     /// In order of time.
     timed: VecDeque<Completion>,
     queued: Vec<QueuedAck>,
+    /// The joined units, which end when all their pieces have.
+    pub joins: Box<Joins>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

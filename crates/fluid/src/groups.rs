@@ -9,6 +9,7 @@ use fabric_model::ids::NodeId;
 use fabric_model::invalid::Invalid;
 use fabric_model::settings::PathSelection;
 use fabric_model::topology::{Tier, Topology};
+use rustc_hash::FxHashMap;
 
 pub(crate) fn sprays(fabric: &Fabric) -> bool {
     let settings = &fabric.settings;
@@ -22,17 +23,16 @@ pub(crate) fn of(fabric: &Fabric) -> Result<Vec<u32>, Invalid> {
     if !sprays(fabric) {
         return Ok(parents);
     }
+    let sides = sides(topology);
     let lowest = usize::from(!fabric.settings.nic.sprays_over_ports());
     for &tier in &[Tier::Host, Tier::Leaf, Tier::Spine][lowest..] {
-        // A switch above each group, outside and inside the storage network.
-        let mut known = vec![[None; 2]; parents.len()];
+        // A switch above each group, on each side.
+        let mut known = FxHashMap::default();
         for node in topology.nodes().filter(|&node| topology.tier(node) == tier) {
-            let group = root(&mut parents, node.0) as usize;
+            let group = root(&mut parents, node.0);
             for peer in above(node, topology) {
-                let network = usize::from(topology.is_in_storage_network(peer));
-                let other = *known[group][network].get_or_insert(peer.0);
-                let (a, b) = (root(&mut parents, other), root(&mut parents, peer.0));
-                parents[a.max(b) as usize] = a.min(b);
+                let other = *known.entry((group, sides[peer.index()])).or_insert(peer.0);
+                join(&mut parents, other, peer.0);
             }
         }
     }
@@ -49,6 +49,27 @@ pub(crate) fn of(fabric: &Fabric) -> Result<Vec<u32>, Invalid> {
         ));
     }
     Ok(groups)
+}
+
+/// Returns a number for each node. Switches above one node that have different numbers lead to different hosts, so no
+/// packet is sprayed over both.
+///
+/// The sides are the storage network and the rest. In a rail-only fabric each rail is a side, though storage hosts have a
+/// link to all.
+fn sides(topology: &Topology) -> Vec<Option<u32>> {
+    let mut parents = Vec::from_iter(0..topology.node_count() as u32);
+    let is_inside = |node| !topology.is_storage(node) && !topology.is_in_storage_network(node);
+    for node in topology.nodes().filter(|&node| is_inside(node)) {
+        for peer in above(node, topology).filter(|&peer| is_inside(peer)) {
+            join(&mut parents, node.0, peer.0);
+        }
+    }
+    topology.nodes().map(|node| is_inside(node).then(|| root(&mut parents, node.0))).collect()
+}
+
+fn join(parents: &mut [u32], a: u32, b: u32) {
+    let (a, b) = (root(parents, a), root(parents, b));
+    parents[a.max(b) as usize] = a.min(b);
 }
 
 fn above(node: NodeId, topology: &Topology) -> impl Iterator<Item = NodeId> {

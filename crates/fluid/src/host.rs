@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 
 use fabric_model::ids::QpId;
 use fabric_model::packet::Arrival;
-use fabric_model::record::{Ending, Event, Posting, Slices};
+use fabric_model::record::{Ending, Event, Posting};
 use fabric_model::settings::QpCount;
 use fabric_model::{WorkloadRunner, prefetch};
 use serde::{Deserialize, Serialize};
@@ -17,10 +17,11 @@ use serde::{Deserialize, Serialize};
 use crate::clock::{NEVER, Picos, picos, time};
 use crate::completions::Completion;
 use crate::context::{Context, Delivery, Post};
+use crate::joins::JoinId;
 use crate::network::Network;
 use crate::nic::Nic;
 use crate::qp::Posted;
-use crate::tally::Clearances;
+use crate::tally::{Clearances, slices_of};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(C, align(64))]
@@ -39,7 +40,7 @@ pub(crate) struct Host {
 impl Host {
     pub fn new(net: &Network<'_>, mut runner: WorkloadRunner) -> Self {
         let fabric = net.fabric;
-        runner.use_coarse_units(fabric, net.dilates_rings);
+        runner.use_coarse_units(fabric, net.dilates_rings, net.has_shortcuts);
         let (timer, nic) = (picos(runner.next_timer()), Nic::new(fabric, runner.host()));
         Self {
             clock: 0,
@@ -149,23 +150,17 @@ impl Host {
         let (fabric, now) = (cx.net.fabric, time(self.clock));
         let qp = &mut self.nic.qps[completion.qp as usize];
         let sequence = qp.posted - qp.messages.len() as u64;
-        let Posted { ready, posted_at, last_byte_at, .. } = qp.pop_message();
+        let Posted { ready, posted_at, last_byte_at, join, .. } = qp.pop_message();
+        if let Some(id) = join {
+            return self.end_piece(id, completion, cx);
+        }
         let (message, src) = (ready.message, qp.address.src);
         let posting = Posting { start: time(posted_at), qp: QpId(qp.id), sequence };
         let event = if message.id.is_clear_to_send() {
             None
         } else if completion.is_acked && cx.net.is_tallied(&ready) {
-            let began = ready.ready_at().or(ready.held_since()).unwrap_or(posting.start);
-            let began = began.min(time(self.clearances.first_for(message.id)));
-            let mut slices =
-                Slices::one(message, posting, began, time(last_byte_at), time(completion.at));
-            slices.count = ready.slices().into();
-            let at_once = ready
-                .window()
-                .map_or(slices.count, |it| it.0 * slices.count / message.bytes.0.max(1));
-            if ready.extra_latencies().is_none() {
-                slices.in_flight = slices.in_flight * at_once;
-            }
+            let times = [last_byte_at, completion.at];
+            let slices = slices_of(&ready, posting, self.clearances.first_for(message.id), times);
             qp.tally.add(slices, fabric).map(|earlier| Event::SlicesEnded(Box::new(earlier)))
         } else {
             let ending = if completion.is_acked { Ending::Acked } else { Ending::Failed };
@@ -185,6 +180,23 @@ impl Host {
             self.runner.on_acked(fabric, now, &ready, &mut cx.out);
         } else {
             self.runner.on_given_up(fabric, now, &ready, false, &mut cx.out);
+        }
+    }
+
+    fn end_piece(&mut self, id: JoinId, completion: Completion, cx: &mut Context<'_>) {
+        let (fabric, now) = (cx.net.fabric, time(self.clock));
+        let acked_at = if completion.is_acked { completion.at } else { NEVER };
+        let Some(join) = self.nic.completions.joins.end(id, completion.qp, acked_at) else {
+            return;
+        };
+        let message = join.unit.message;
+        if join.undelivered == 0 {
+            self.nic.tally_joined(&join, self.clearances.first_for(message.id), completion.at, cx);
+            self.runner.on_acked(fabric, now, &join.unit, &mut cx.out);
+        } else {
+            let (posting, ending) = (Some(self.nic.posting_of(&join)), Ending::Failed);
+            cx.record(completion.at, self.runner.host(), Event::Ended { message, posting, ending });
+            self.runner.on_given_up(fabric, now, &join.unit, false, &mut cx.out);
         }
     }
 }

@@ -26,6 +26,10 @@ const WITH_TELEMETRY: Turns = Turns { senders: 8, stride: 8 };
 /// For how many steps a lane counts as congested once one of its QPs has met a queue.
 const CONGESTED_STEPS: u64 = 64;
 
+/// A bundle has the turns of all its members, so it sends in every step, unless its lane has more bundles than this.
+const MAX_STEADY_BUNDLES: u32 = 8;
+const EVERY_STEP: Turns = Turns { senders: 1, stride: 1 };
+
 const MAX_PREFETCHED: u32 = 64;
 
 /// ACKs that take less of a link than this are not worth a look at its other direction.
@@ -47,6 +51,8 @@ pub(crate) struct Lane {
     watching: u32,
     /// How many of those have nothing to send.
     draining: u32,
+    /// How many entries are [bundles](crate::spread).
+    bundles: u32,
     /// When a QP next has something to do.
     pub wakes_at: Picos,
     /// The end of the last step in which a QP met a queue that held or marked its bytes.
@@ -65,6 +71,7 @@ struct Entry {
     qp: u32,
     /// Whether the current step has visited the QP.
     is_visited: bool,
+    is_bundle: bool,
 }
 
 impl Lane {
@@ -78,6 +85,7 @@ impl Lane {
             looked_at: 0,
             watching: 0,
             draining: 0,
+            bundles: 0,
             wakes_at: NEVER,
             congested_at: 0,
             has_shortcuts: false,
@@ -93,9 +101,7 @@ impl Lane {
         let is_congested =
             self.congested_at > 0 && span.from < self.congested_at + CONGESTED_STEPS * cx.net.step;
         let Turns { senders, stride } = match is_congested {
-            _ if span.until > cx.step.until || !self.has_shortcuts => {
-                return Turns { senders: 1, stride: 1 };
-            }
+            _ if span.until > cx.step.until || !self.has_shortcuts => return EVERY_STEP,
             _ if cx.net.fabric.needs.telemetry => WITH_TELEMETRY,
             false => CLEAR,
             true => CONGESTED,
@@ -103,9 +109,22 @@ impl Lane {
         let stride = stride.min(cx.net.max_stride);
         Turns {
             senders,
-            stride: ((self.entries.len() - self.draining as usize) >> senders.ilog2())
-                .clamp(1, stride.into()) as u8,
+            stride: (self.taking_turns() >> senders.ilog2()).clamp(1, stride.into()) as u8,
         }
+    }
+
+    #[inline]
+    fn has_steady_bundles(&self) -> bool {
+        (1..=MAX_STEADY_BUNDLES).contains(&self.bundles)
+    }
+
+    /// Returns how many QPs may have more to send, and must wait for their turns.
+    #[inline]
+    fn taking_turns(&self) -> usize {
+        if !self.has_steady_bundles() {
+            return self.unsent();
+        }
+        self.entries.iter().filter(|it| !it.is_bundle && it.wait.sends_at != NEVER).count()
     }
 
     /// Returns how many bytes of data the lane's link can send in a picosecond.
@@ -162,6 +181,7 @@ impl Lane {
             } else {
                 self.watching -= u32::from(entry.wait.watch.is_set());
                 self.draining -= u32::from(entry.wait.sends_at == NEVER);
+                self.bundles -= u32::from(entry.is_bundle);
                 self.turn -= u32::from(kept < self.turn);
                 moved.push(qp.slot);
             }
@@ -174,7 +194,7 @@ impl Lane {
         if self.wakes_at >= cx.step.until {
             return;
         }
-        if self.watching > 0 && stage == 1 {
+        if self.watching + self.bundles > 0 && stage == 1 {
             return prefetch(&self.entries[..]);
         }
         for entry in self.entries.iter().take(if self.watching > 0 { usize::MAX } else { 0 }) {
@@ -184,9 +204,10 @@ impl Lane {
             }
         }
         let (earlier, later) = self.entries.split_at(self.turn as usize);
-        for entry in
-            later.iter().chain(earlier).take((self.looked_at + 1).min(MAX_PREFETCHED) as usize)
-        {
+        let in_turn =
+            later.iter().chain(earlier).take((self.looked_at + 1).min(MAX_PREFETCHED) as usize);
+        let steady = if self.has_steady_bundles() && stage > 1 { &self.entries[..] } else { &[] };
+        for entry in in_turn.chain(steady.iter().filter(|it| it.is_bundle)) {
             match stage {
                 1 => prefetch(entry),
                 _ if entry.wait.sends_at >= cx.step.until => {}
@@ -215,7 +236,8 @@ impl Lane {
     #[inline]
     fn candidates(&self) -> impl Iterator<Item = usize> + use<> {
         let (all, turn) = (self.entries.len(), self.turn as usize);
-        let count = if self.watching > 0 { all } else { all.min(self.looked_at as usize) };
+        let count =
+            if self.watching + self.bundles > 0 { all } else { all.min(self.looked_at as usize) };
         let wrapped = count.saturating_sub(turn);
         (0..count).map(move |it| if it < wrapped { all - 1 - it } else { turn + wrapped - 1 - it })
     }
@@ -253,7 +275,9 @@ impl Lane {
         // After a fault the QP may have bytes in queues, which must move on even if the lane is paused.
         let wait = Wait { sends_at, watch: qp.watch() };
         self.watching += u32::from(wait.watch.is_set());
-        self.entries.insert(index, Entry { wait, qp: qp.slot, is_visited: false });
+        let is_bundle = qp.is_bundle();
+        self.bundles += u32::from(is_bundle);
+        self.entries.insert(index, Entry { wait, qp: qp.slot, is_visited: false, is_bundle });
     }
 
     /// Adds the QPs that send in this step to `senders`.
@@ -285,33 +309,37 @@ impl Lane {
         {
             return;
         }
-        let count = self.entries.len();
-        let (turns, earlier) = (self.turns(span, cx), senders.len());
-
+        let (count, turns, waiting) =
+            (self.entries.len(), self.turns(span, cx), self.taking_turns());
+        let has_steady_bundles = self.has_steady_bundles() && most == f64::INFINITY;
         let mut wanted = capacity * span.length;
-        let mut index = self.turn as usize;
+        // Returns how many bytes the link still wants, if the QP of this entry sends.
+        let mut invite = |entry: &mut Entry, turns| {
+            entry.is_visited = true;
+            let qp = &mut qps[entry.qp as usize];
+            let allowance = qp.prepare((turns, span), completions, cx)?;
+            let allowance = Allowance { bytes: allowance.bytes.min(most), ..allowance };
+            wanted -= senders.push_mut(Sender::new(qp, allowance, turns, cx)).sure_bytes(span);
+            Some(wanted)
+        };
+        let is_due = |entry: &Entry| entry.wait.sends_at < span.until;
+        if has_steady_bundles {
+            for entry in self.entries.iter_mut().filter(|it| it.is_bundle && is_due(it)) {
+                invite(entry, EVERY_STEP);
+            }
+        }
+        let (mut index, mut chosen) = (self.turn as usize, 0);
         for _ in 0..count {
             index = if index < count { index } else { 0 };
             let entry = &mut self.entries[index];
             index += 1;
             self.looked_at += 1;
-            if entry.wait.sends_at >= span.until {
-                continue;
-            }
-            entry.is_visited = true;
-            let qp = &mut qps[entry.qp as usize];
-            if let Some(allowance) = qp.prepare((turns, span), completions, cx) {
-                let allowance = Allowance { bytes: allowance.bytes.min(most), ..allowance };
-                let sender = Sender::new(qp, allowance, cx);
-                wanted -= sender.sure_bytes(span);
-                senders.push(sender);
-                if most < f64::INFINITY {
-                    break;
-                }
-                if (senders.len() - earlier) * usize::from(turns.stride)
-                    >= count - self.draining as usize
-                    && wanted < 1.0
-                {
+            if is_due(entry)
+                && !(has_steady_bundles && entry.is_bundle)
+                && let Some(wanted) = invite(entry, turns)
+            {
+                chosen += usize::from(turns.stride);
+                if most < f64::INFINITY || (chosen >= waiting && wanted < 1.0) {
                     break;
                 }
             }
@@ -368,7 +396,7 @@ impl Lane {
                 qp.is_active = false;
                 moved.extend((!entry.wait.is_for_ever()).then_some(qp.slot));
                 self.turn -= u32::from(index < self.turn as usize);
-                self.entries.remove(index);
+                self.bundles -= u32::from(self.entries.remove(index).is_bundle);
             } else {
                 self.watching += u32::from(entry.wait.watch.is_set());
                 self.draining += u32::from(entry.wait.sends_at == NEVER);

@@ -18,6 +18,8 @@
 //!
 //! A port whose QPs meet only calm queues does all this once for a whole `round` of up to 100 µs, and then sleeps.
 //!
+//! In a large run, an all-to-all sends each peer one message (`joins`), and QPs that share a route are stepped as one (`spread`).
+//!
 //! QPs and links tell each other all this through the `board`. They only add whole numbers there, and each QP
 //! has its own random stream, so a run gives one result on any number of threads.
 
@@ -29,9 +31,11 @@ mod clear_to_send;
 mod clock;
 mod completions;
 mod context;
+mod corruption;
 mod domain;
 mod groups;
 mod host;
+mod joins;
 mod lane;
 mod links;
 mod meter;
@@ -50,6 +54,7 @@ mod shared;
 mod shown_queue;
 mod signals;
 mod snapshot;
+mod spread;
 mod stepper;
 mod tally;
 mod totals;

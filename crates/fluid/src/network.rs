@@ -13,6 +13,7 @@ use fabric_model::{Experiment, Fabric};
 use crate::board::{Board, LinkId};
 use crate::classes::{self, Class};
 use crate::clock::{NEVER, Picos, picos};
+use crate::corruption::Corruption;
 use crate::links::{Link, Links, Pool};
 use crate::resolution::{LONG_STEP, MIN_CAPACITY, Resolution, shortest_round_trip};
 use crate::routing::{Routing, time_to_converge};
@@ -42,6 +43,7 @@ pub(crate) struct Network<'a> {
     pub may_have_cycles: bool,
     pub classes: Vec<Class>,
     pub links: Links,
+    pub corruption: Corruption,
     pub routing: Routing<'a>,
     /// The starts of the steps in which faults begin or end or routes converge, and how many of those have passed.
     changes: Vec<Picos>,
@@ -58,9 +60,12 @@ pub(crate) struct Network<'a> {
     pub buffer_share: f64,
 }
 
-/// Returns the starts of the steps in which a `fault` changes a capacity or a route.
+/// Returns the starts of the steps in which a `fault` changes a capacity, a route or a rate of errors.
 fn changes_of(fault: &Fault, fabric: &Fabric, step: Picos) -> Vec<Picos> {
     let ends = [fault.from, fault.until].map(picos).into_iter().filter(|&at| at != NEVER);
+    if matches!(fault.kind, FaultKind::BitErrors { .. }) {
+        return ends.map(|at| at.next_multiple_of(step)).collect();
+    }
     let FaultKind::SlowLink { peer, rate, .. } = fault.kind else {
         let times = ends.flat_map(|at| [at, at + time_to_converge(fabric)]);
         return times.map(|at| at.next_multiple_of(step)).collect();
@@ -92,8 +97,9 @@ impl<'a> Network<'a> {
         let timers = [fabric.settings.plain_timers(), fabric.settings.job_timers()];
         let watchdog = &fabric.settings.watchdog;
         let may_have_cycles =
-            fabric.faults.iter().any(|it| !matches!(it.kind, FaultKind::SlowLink { .. }))
-                || fabric.topology.has_valley();
+            fabric.faults.iter().any(|it| {
+                !matches!(it.kind, FaultKind::SlowLink { .. } | FaultKind::BitErrors { .. })
+            }) || fabric.topology.has_valley();
         Ok(Self {
             fabric,
             step,
@@ -110,6 +116,7 @@ impl<'a> Network<'a> {
             },
             may_have_cycles,
             classes: classes::of(experiment),
+            corruption: Corruption::new(fabric, &links),
             links,
             routing: Routing::new(fabric),
             changes,
@@ -218,8 +225,6 @@ impl<'a> Network<'a> {
 fn refuse_what_is_not_modelled(fabric: &Fabric) -> Result<(), Invalid> {
     let settings = &fabric.settings;
     let has_fault = |kind| fabric.faults.iter().any(|fault| fault.kind == kind);
-    let has_bit_errors =
-        fabric.faults.iter().any(|it| matches!(it.kind, FaultKind::BitErrors { .. }));
     let shares_cnp_timers =
         fabric.needs.cnp_interval.is_some() && settings.nic.cnp_interval_scope == CnpScope::Port;
     let has_dropping_watchdog = settings.watchdog.action == WatchdogAction::Drop
@@ -227,12 +232,7 @@ fn refuse_what_is_not_modelled(fabric: &Fabric) -> Result<(), Invalid> {
     let features = [
         (has_fault(FaultKind::Freeze), "faults", "a fault of the kind `freeze`"),
         (has_fault(FaultKind::PauseStorm), "faults", "a fault of the kind `pause_storm`"),
-        (
-            fabric.topology.cables().any(|it| it.loss > 0.0),
-            "topology",
-            "links that corrupt packets",
-        ),
-        (has_bit_errors, "faults", "a fault of the kind `bit_errors`"),
+        (fabric.topology.cables().any(|it| it.loss > 0.0), "topology", "cables that have a `loss`"),
         (shares_cnp_timers, "nic.cnp_interval_scope", "one CNP interval for a whole port"),
         (has_dropping_watchdog, "watchdog.action", "a watchdog that drops packets"),
     ];

@@ -9,6 +9,7 @@ use crate::board::{Board, TAG_BUCKETS};
 use crate::domain::Domain;
 use crate::network::Network;
 use crate::resolution::{has_chains, shortest_round_trip};
+use crate::routing::Address;
 
 /// The conditions that a run has met.
 #[derive(Debug, Clone)]
@@ -26,9 +27,12 @@ pub struct Observations {
     pub timers: Vec<QpTimers>,
     /// Whether a QP has had messages while faults left its port no way to the receiver.
     pub has_disconnected: bool,
+    /// Whether a QP or a clear-to-send has had a link that corrupts bits at some time.
+    pub has_corruption: bool,
     /// The most QPs that the hosts of one switch have opened.
     pub most_qps_at_a_leaf: usize,
-    /// Whether packets are sprayed over cables that differ in rate or delay, or over a Clos that lacks several cables.
+    /// Whether packets are sprayed over cables that differ in rate or delay, over a Clos that lacks several cables, or over
+    /// several rails of a rail-only fabric.
     pub sprays_unevenly: bool,
     late_round_trips: Vec<Duration>,
 }
@@ -36,9 +40,13 @@ pub struct Observations {
 impl Observations {
     pub(crate) fn of(domains: &[Domain], board: &Board, net: &Network<'_>) -> Self {
         let (mut qps, mut timers) = (FxHashMap::<NodeId, usize>::default(), Vec::new());
+        let (topology, mut sprays_over_rails) = (&net.fabric.topology, false);
         for qp in domains.iter().flat_map(|it| &it.hosts).flat_map(|it| &it.nic.qps) {
-            let leaf = net.fabric.topology.ports(qp.address.src)[qp.address.port.index()].peer;
-            *qps.entry(leaf).or_default() += 1;
+            let Address { src, dst, port, .. } = qp.address;
+            let leaf = topology.ports(src)[port.index()].peer;
+            sprays_over_rails |= net.fabric.settings.nic.sprays_over_ports()
+                && topology.ports_towards(src, dst).any(|it| net.links.at(src, it) != qp.link);
+            *qps.entry(leaf).or_default() += usize::from(!qp.is_bundle());
             let own = net.fabric.qp_timers(qp.channel);
             if !timers.contains(&own) {
                 timers.push(own);
@@ -53,8 +61,9 @@ impl Observations {
             priorities: net.classes.iter().map(|it| it.priority).collect(),
             timers,
             has_disconnected: board.has_disconnected.get(),
+            has_corruption: board.has_corruption.get(),
             most_qps_at_a_leaf: qps.into_values().max().unwrap_or(0),
-            sprays_unevenly: net.links.are_uneven(&net.fabric.topology, net.step),
+            sprays_unevenly: sprays_over_rails || net.links.are_uneven(topology, net.step),
             late_round_trips: late.collect(),
         }
     }

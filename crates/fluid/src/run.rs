@@ -8,7 +8,7 @@ use fabric_forkjoin::Pool;
 use fabric_model::hand_over::HandOver;
 use fabric_model::ids::{NodeId, PortId, QpId, TagId};
 use fabric_model::invalid::Invalid;
-use fabric_model::record::{Ending, Event, Posting, Record, Waiting};
+use fabric_model::record::{Ending, Event, Record, Waiting};
 use fabric_model::units::{Bytes, Duration, Time};
 use fabric_model::workload::Workload;
 use fabric_model::{Experiment, ProgressCounters, WorkloadRunner};
@@ -280,18 +280,19 @@ impl<'a> Fluid<'a> {
             |it| it.index(),
         );
         let nic = &domains.get(domain)?.hosts.iter().find(|it| it.runner.host() == host)?.nic;
-        let own = nic.qps.get(qp.0 as usize).filter(|it| it.id == qp.0)?;
+        // Bundles take slots and no ids. Each comes after the member whose id it has.
+        let own = nic.qps.iter().skip(qp.0 as usize).find(|it| it.id == qp.0)?;
         Some((own.address.port, own.address.entropy))
     }
 
     /// Returns the state of all hosts, for the packet engine to take over.
     pub fn snapshot(&self) -> HandOver {
-        snapshot::take(&self.state.domains, self.state.now, &self.net, |_| true)
+        snapshot::take(&self.state.domains, self.state.now, &self.net, true)
     }
 
     /// Does as [`Self::snapshot`], but leaves out the QPs that have no message.
     pub fn snapshot_of_busy_qps(&self) -> HandOver {
-        snapshot::take(&self.state.domains, self.state.now, &self.net, |qp| !qp.messages.is_empty())
+        snapshot::take(&self.state.domains, self.state.now, &self.net, false)
     }
 
     /// Returns the tag of the oldest message on each QP. It looks only at one host in so many as the `stride`, and
@@ -322,23 +323,12 @@ impl<'a> Fluid<'a> {
             link.finish(&mut cx);
         }
         for host in domains.into_iter().flat_map(|domain| domain.hosts) {
-            for qp in host.nic.open_qps() {
-                let messages = (qp.posted - qp.messages.len() as u64..).zip(&qp.messages);
-                for (sequence, posted) in
-                    messages.filter(|it| !it.1.ready.message.id.is_clear_to_send())
-                {
-                    let posting =
-                        Some(Posting { start: time(posted.posted_at), qp: QpId(qp.id), sequence });
-                    let (message, ending) =
-                        (posted.ready.message, Ending::Unfinished(Waiting::ForAck));
-                    cx.record(now, qp.address.src, Event::Ended { message, posting, ending });
-                    if let messages @ 1.. = u64::from(posted.ready.slices()).saturating_sub(1) {
-                        cx.record(
-                            now,
-                            qp.address.src,
-                            Event::Unlisted { tag: message.tag, messages },
-                        );
-                    }
+            let src = host.runner.host();
+            for (ready, posting) in host.nic.unfinished() {
+                let (message, ending) = (ready.message, Ending::Unfinished(Waiting::ForAck));
+                cx.record(now, src, Event::Ended { message, posting: Some(posting), ending });
+                if let messages @ 1.. = u64::from(ready.slices()).saturating_sub(1) {
+                    cx.record(now, src, Event::Unlisted { tag: message.tag, messages });
                 }
             }
             host.runner.finish(self.net.fabric, time(now), &mut cx.out);

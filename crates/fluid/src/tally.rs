@@ -5,12 +5,12 @@ use std::ops::Range;
 
 use fabric_model::Fabric;
 use fabric_model::ids::MessageId;
-use fabric_model::record::Slices;
+use fabric_model::record::{Posting, Slices};
 use fabric_model::units::Duration;
-use fabric_model::workload::launch_of;
+use fabric_model::workload::{ReadyMessage, launch_of};
 use serde::{Deserialize, Serialize};
 
-use crate::clock::{NEVER, Picos};
+use crate::clock::{NEVER, Picos, time};
 
 /// A host remembers the clear-to-sends of so many collectives. It rarely takes part in more at one time.
 const MAX_COLLECTIVES_AT_ONCE: usize = 16;
@@ -41,6 +41,25 @@ impl Tally {
         }
         self.open.replace(new)
     }
+}
+
+/// Returns the totals of a message, which was first `cleared` at that time, and was delivered and acknowledged at these.
+#[inline]
+pub(crate) fn slices_of(
+    ready: &ReadyMessage,
+    posting: Posting,
+    cleared: Picos,
+    [delivered, acked]: [Picos; 2],
+) -> Slices {
+    let began = ready.ready_at().or(ready.held_since()).unwrap_or(posting.start).min(time(cleared));
+    let mut slices = Slices::one(ready.message, posting, began, time(delivered), time(acked));
+    slices.count = ready.slices().into();
+    let bytes = ready.message.bytes.0.max(1);
+    let at_once = ready.window().map_or(slices.count, |it| it.0 * slices.count / bytes);
+    if ready.extra_latencies().is_none() {
+        slices.in_flight = slices.in_flight * at_once;
+    }
+    slices
 }
 
 fn ids_of_collective(slice: MessageId, fabric: &Fabric) -> Range<u64> {

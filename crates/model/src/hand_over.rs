@@ -10,6 +10,7 @@
 //!   takes links down and lets routes converge.
 
 use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
 
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId, Priority, QpId};
@@ -92,7 +93,8 @@ impl HandOver {
         for HostState { runner, qps, clear_to_sends } in &mut self.hosts {
             runner.use_slices();
             for messages in qps.iter_mut().map(|qp| &mut qp.messages).chain([clear_to_sends]) {
-                for under_way in std::mem::take(messages) {
+                let all = std::mem::take(messages).into_iter();
+                for under_way in all.flat_map(|it| it.separated(fabric)) {
                     if under_way.message.slices() == 1 {
                         messages.push(under_way);
                     } else {
@@ -144,6 +146,20 @@ impl HandOver {
 }
 
 impl UnderWay {
+    /// Returns the messages of the channels that a [joined](ReadyMessage::is_joined) one stands for, all of which have come
+    /// equally far. Any other message stands for itself.
+    fn separated(self, fabric: &Fabric) -> SmallVec<[Self; 1]> {
+        if !self.message.is_joined() {
+            return smallvec![self];
+        }
+        let whole = self.message.message.bytes.as_f64().max(1.0);
+        let of_channel = |message: ReadyMessage| {
+            let part = |bytes: Bytes| message.message.bytes.scaled(bytes.as_f64() / whole);
+            Self { sent: part(self.sent), arrived: part(self.arrived), message, ..self }
+        };
+        self.message.separated(&fabric.loads).into_iter().map(of_channel).collect()
+    }
+
     /// Appends to `messages` what takes the place of this unit, which `runner` has sent. Returns its
     /// receiver, with the slices that have arrived there and of which it has yet to be told.
     fn split(

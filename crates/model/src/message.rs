@@ -80,13 +80,15 @@ pub(crate) struct Outcome {
     pub id: MessageId,
     /// See [`crate::workload::ReadyMessage::slices`].
     pub slices: u32,
+    /// See [`crate::workload::ReadyMessage::is_joined`].
+    pub is_joined: bool,
     pub status: CompletionStatus,
 }
 
 impl Outcome {
     /// Returns the outcome of a message that is not a coarse unit.
     pub fn of(id: MessageId, status: CompletionStatus) -> Self {
-        Self { id, slices: 1, status }
+        Self { id, slices: 1, is_joined: false, status }
     }
 }
 

@@ -142,7 +142,7 @@ fn main() {
     }));
     if arguments.any(|it| it == "coarse") {
         for host in &mut hosts {
-            host.runner.use_coarse_units(fabric, true);
+            host.runner.use_coarse_units(fabric, true, true);
         }
     }
     let next_events = hosts.iter().map(Host::next_event).collect();

@@ -79,7 +79,7 @@ fn bit_errors_lose_packets_by_their_size_and_only_while_they_last() {
     // A millisecond has 2,992 frames of 33,264 bits.
     let of_data = drops.iter().filter(|row| number(row, "node") == 2).count();
     assert_near(of_data as f64, 2992.0 * (1.0 - (-33_264.0 * 2e-6_f64).exp()), 0.2);
-    test_dir.call("run scenario.toml --engine fluid").exits(2).complains("bit_errors");
+    test_dir.call("run scenario.toml --engine fluid").exits(0);
 }
 
 #[test]

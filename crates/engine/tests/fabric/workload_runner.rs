@@ -58,9 +58,13 @@ impl Network {
         }
     }
 
-    fn coarse(mut self) -> Self {
+    fn coarse(self) -> Self {
+        self.coarse_with_joins(false)
+    }
+
+    fn coarse_with_joins(mut self, joins_channels: bool) -> Self {
         for runner in &mut self.runners {
-            runner.use_coarse_units(&self.fabric, true);
+            runner.use_coarse_units(&self.fabric, true, joins_channels);
         }
         self
     }
@@ -328,6 +332,13 @@ fn loads_with_coarse_units() -> Vec<Setup> {
     ]
 }
 
+/// Those loads, each with whether its all-to-alls join their channels. Slices that take QPs in turn have units only then.
+fn with_and_without_joins() -> impl Iterator<Item = (Setup, bool)> {
+    let in_turn = loads_with_coarse_units().swap_remove(0).set("nccl.ib_qps_per_connection", 3);
+    let with = |joins| loads_with_coarse_units().into_iter().map(move |it| (it, joins));
+    with(false).chain(with(true)).chain([(in_turn, true)])
+}
+
 /// Rings that are long enough to be dilated: with and without relays, stripes and halved chunks.
 fn dilated_rings() -> Vec<Setup> {
     let ring = |hosts, protocol: &str| {
@@ -378,8 +389,10 @@ fn packet_hosts_finish_a_dilated_ring_in_real_slices_wherever_they_take_it_over(
 
 #[test]
 fn coarse_units_stand_for_all_the_messages_and_bytes_of_a_packet_run() {
-    for setup in loads_with_coarse_units().into_iter().chain(dilated_rings()) {
-        let mut network = Network::of(&setup).coarse();
+    for (setup, joins) in
+        with_and_without_joins().chain(dilated_rings().into_iter().map(|it| (it, false)))
+    {
+        let mut network = Network::of(&setup).coarse_with_joins(joins);
         network.run(Time::NEVER);
         let (mut slices, mut bytes, mut records) = (network.further_slices, 0, 0);
         for record in network.finish() {
@@ -411,12 +424,12 @@ fn a_tree_and_a_ring_take_as_long_in_coarse_units_as_in_slices() {
 
 #[test]
 fn packet_hosts_finish_the_coarse_units_that_they_take_over_in_real_slices() {
-    for setup in loads_with_coarse_units() {
+    for (setup, joins) in with_and_without_joins() {
         let sizes =
             BTreeMap::from_iter(setup.deliver().messages().iter().map(|it| (it.id, it.bytes)));
         for micros in [3, 30, 40, 150] {
             let now = Time::ZERO + Duration::from_micros(micros);
-            let mut network = Network::of(&setup).coarse();
+            let mut network = Network::of(&setup).coarse_with_joins(joins);
             network.run(now);
             if network.outcomes.values().all(|it| it.0 != Outcome::Delivered) {
                 continue;
@@ -437,10 +450,10 @@ fn packet_hosts_finish_the_coarse_units_that_they_take_over_in_real_slices() {
 
 #[test]
 fn a_crash_fails_coarse_units_and_leaves_nothing_waiting() {
-    for setup in loads_with_coarse_units() {
+    for (setup, joins) in with_and_without_joins() {
         let setup = setup.load("faults", "kind = 'crash', a = 5, at = '0us'");
         // This checks that no host is busy at the end.
-        let records = Network::of(&setup).coarse().finish();
+        let records = Network::of(&setup).coarse_with_joins(joins).finish();
         assert!(!ids(&records, Ending::Failed).is_empty(), "{setup:?}");
     }
 }

@@ -46,7 +46,11 @@ impl Qp {
             }
             self.meets_congestion = passage.marking > 0.0 || self.transit.held > 0;
             let is_intact = passage.loss.is_none() && self.recovery.is_none();
-            let accepted = if is_intact { passage.arrived } else { self.accept(&passage, cx) };
+            let accepted = match is_intact {
+                _ if self.corruption > 0.0 => self.accept_with_bit_errors(&passage, cx),
+                true => passage.arrived,
+                false => self.accept(&passage, cx),
+            };
             let times = if was_held {
                 (cx.step.from, cx.step.until)
             } else {
@@ -88,8 +92,9 @@ impl Qp {
     /// Sends the CNPs for the marks of a `passage`. Packets that the receiver discards cause them too.
     fn notify(&mut self, times: (Picos, Picos), passage: &Passage, cx: &Context<'_>) {
         let (net, bytes) = (cx.net, u64::from(self.part_of_packet) + passage.arrived);
-        self.part_of_packet = (bytes % net.packet) as u32;
-        if bytes >= net.packet {
+        let packet = self.control.packet_of_each(net);
+        self.part_of_packet = (bytes % packet) as u32;
+        if bytes >= packet {
             // The marks follow from the depths at the end of the step, and a queue gets its bytes early from those
             // before it. The CNPs must wait for both, or an incast would be cut too soon; see journal/314.
             let lead = (passage.lead as u64).saturating_sub(net.step / 2);
@@ -99,11 +104,10 @@ impl Qp {
             // The packets of one turn stand for a whole round. If their marks came together, the interval between
             // CNPs would hide most of them.
             let rest_of_round = u64::from(self.stride - 1) * net.step;
-            let gap = (times.1 - times.0 + rest_of_round) * net.packet / passage.arrived;
+            let gap = (times.1 - times.0 + rest_of_round) * packet / passage.arrived;
             // A packet arrives with its last byte, so a steady QP's packets are evenly spaced from step to step.
-            let missing = net.packet - (bytes - passage.arrived);
-            let (first, packets) =
-                (times.0 + delay + gap * missing / net.packet, bytes / net.packet);
+            let missing = packet - (bytes - passage.arrived);
+            let (first, packets) = (times.0 + delay + gap * missing / packet, bytes / packet);
             let times = (first, first + gap * packets);
             self.control.expect_cnps(times, (packets, passage.marking), &mut self.random, net);
         }
@@ -217,14 +221,20 @@ impl Qp {
             let earliest = if net.has_acks_within_steps { step.from } else { step.until } + 1000;
             self.last_ack = self.last_ack.max(at + self.route.back + ack_wait).max(earliest);
             let (src, sequence) = (self.address.src, first_sequence + u64::from(self.arriving));
-            cx.deliveries.push(Delivery {
+            let delivery = Delivery {
                 at,
                 posted_at: message.posted_at,
                 src,
                 qp: self.id,
                 sequence,
                 ready: message.ready.clone(),
-            });
+            };
+            match message.join {
+                Some(id) => {
+                    cx.deliveries.extend(completions.joins.deliver(id, self.slot, delivery))
+                }
+                None => cx.deliveries.push(delivery),
+            }
             let completion = Completion { at: self.last_ack, qp: self.slot, is_acked: true };
             match paused_class {
                 Some(class) => {

@@ -19,8 +19,15 @@ use crate::network::Network;
 /// [telemetry](super::telemetry).
 const MAX_ACKS_IN_A_STEP: u64 = 16;
 
+/// A run with shortcuts has fewer with telemetry, and all those of a lane's round show the same; see journal/1201.
+const ACKS_IN_A_LARGE_RUN: u64 = 4;
+const ACKS_IN_A_ROUND: u64 = 2;
+
 /// DCQCN's first cut leaves slightly more than half the rate, and should count as backing off.
 const BACKED_OFF_SHARE: f64 = 0.55;
+
+/// Converts bits per second to bytes per picosecond.
+pub(super) const BYTES_PER_PICO: f64 = 1.0 / 8e12;
 
 /// No switch computes this hash of a path, so a NIC that takes a QP over sees its path change.
 const TELEMETRY_PATH: u32 = u32::MAX;
@@ -35,6 +42,8 @@ pub(crate) struct Control {
     /// only if the scheme `reads_acks`.
     pub in_flight: u64,
     pub reads_acks: bool,
+    /// How many QPs this one stands for, if it is a [bundle](crate::spread). The scheme sees the share of one.
+    pub members: u16,
     /// When each CNP arrives that is on its way.
     cnps: VecDeque<Picos>,
     /// When the answer to an RTT probe arrives, and the round trip that it shows.
@@ -81,6 +90,7 @@ impl Control {
             clock: 0,
             in_flight: 0,
             reads_acks,
+            members: 1,
             cnps: VecDeque::new(),
             next_cnp: 0,
             rtt_answer: (NEVER, 0),
@@ -176,11 +186,17 @@ impl Control {
 
     fn acknowledge(&mut self, acks: Acks, latest: Picos, random: &mut Random, net: &Network<'_>) {
         let needs = &net.fabric.needs;
-        let of_packets = acks.bytes.div_ceil(net.packet).div_ceil(net.fabric.ack_interval.into());
+        let of_packets =
+            acks.bytes.div_ceil(self.packet_of_each(net) * u64::from(net.fabric.ack_interval));
         // Built-in schemes compare a hop's time only with its last. A plug-in may subtract it from the ACK's.
         let is_plugin = matches!(net.fabric.scheme, AnyScheme::Plugin(_));
         let last_stamp = if is_plugin { acks.until.min(latest - 1) } else { acks.until };
         let of_stamps = last_stamp.saturating_sub(acks.from.max(self.hop_at));
+        let most = match net.has_shortcuts && needs.telemetry {
+            false => MAX_ACKS_IN_A_STEP,
+            true if acks.until - acks.from > net.step => ACKS_IN_A_ROUND,
+            true => ACKS_IN_A_LARGE_RUN,
+        };
         let count = if needs.telemetry {
             // No two stamps share a nanosecond.
             if net.splits_steps_for_telemetry() { of_packets.min(of_stamps / 1000) } else { 1 }
@@ -189,7 +205,7 @@ impl Control {
         } else {
             1
         }
-        .clamp(1, MAX_ACKS_IN_A_STEP);
+        .clamp(1, most);
         let mut left = acks.bytes;
         for remaining in (1..=count).rev() {
             let bytes = if remaining == 1 { left } else { left / remaining };
@@ -210,7 +226,7 @@ impl Control {
                     at = at.max(self.hop_at);
                 }
             }
-            let [newly_acked, in_flight] = [bytes, in_flight].map(|it| in_window(it, net));
+            let [newly_acked, in_flight] = [bytes, in_flight].map(|it| self.in_window(it, net));
             self.acked += newly_acked.0;
             let ack = Ack {
                 acked: Bytes(self.acked),
@@ -308,8 +324,9 @@ impl Control {
             in_flight -= acks.bytes as i64 as f64 * share.min(1.0);
         }
         // A packet may start while any of the window is free.
-        let packets = (self.limits.window / net.window_share - in_flight) / net.packet as f64;
-        if packets > 0.0 { (packets as i64 as f64 + 1.0) * net.packet as f64 } else { 0.0 }
+        let packet = self.packet_of_each(net) as i64 as f64;
+        let packets = (self.window() / net.window_share - in_flight) / packet;
+        if packets > 0.0 { (packets as i64 as f64 + 1.0) * packet } else { 0.0 }
     }
 
     /// Tells the scheme of the `bytes` of a step. `is_last` says that the QP has no more.
@@ -319,14 +336,14 @@ impl Control {
             self.in_flight += bytes;
         }
         if !net.plugin_defines(Handler::Sent) {
-            return self.signal(at, CcEvent::Sent(in_window(bytes, net)), net);
+            return self.signal(at, CcEvent::Sent(self.in_window(bytes, net)), net);
         }
         // The built-in schemes count only bytes, but a law may count its calls.
         self.unreported += bytes;
-        while self.unreported >= net.packet || (is_last && self.unreported > 0) {
-            let packet = self.unreported.min(net.packet);
+        while self.unreported >= self.packet_of_each(net) || (is_last && self.unreported > 0) {
+            let packet = self.unreported.min(self.packet_of_each(net));
             self.unreported -= packet;
-            self.signal(at, CcEvent::Sent(in_window(packet, net)), net);
+            self.signal(at, CcEvent::Sent(self.in_window(packet, net)), net);
         }
     }
 
@@ -370,10 +387,33 @@ impl Control {
             }
         }
     }
-}
 
-/// Converts bytes on the wire to bytes of a congestion window.
-#[inline]
-pub(super) fn in_window(bytes: u64, net: &Network<'_>) -> Bytes {
-    Bytes(if net.window_share == 1.0 { bytes } else { (bytes as f64 * net.window_share) as u64 })
+    /// Converts bytes on the wire to bytes of one member's congestion window.
+    #[inline]
+    pub(super) fn in_window(&self, bytes: u64, net: &Network<'_>) -> Bytes {
+        let bytes = if self.members == 1 { bytes } else { bytes / u64::from(self.members) };
+        Bytes(if net.window_share == 1.0 {
+            bytes
+        } else {
+            (bytes as f64 * net.window_share) as u64
+        })
+    }
+
+    /// Returns the bytes on the wire of one packet from each member.
+    #[inline]
+    pub(super) fn packet_of_each(&self, net: &Network<'_>) -> u64 {
+        net.packet * u64::from(self.members)
+    }
+
+    /// Returns the rate of all members together, in bytes per picosecond.
+    #[inline]
+    pub(super) fn rate(&self) -> f64 {
+        self.limits.rate.as_bps() * BYTES_PER_PICO * f64::from(self.members)
+    }
+
+    /// Returns the congestion window of all members together.
+    #[inline]
+    pub(super) fn window(&self) -> f64 {
+        self.limits.window * f64::from(self.members)
+    }
 }

@@ -8,7 +8,7 @@ use fabric_model::units::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Qp;
-use super::control::{Control, in_window};
+use super::control::Control;
 use super::unasked::BusyPeriod;
 use crate::board::LinkId;
 use crate::clock::Picos;
@@ -75,7 +75,7 @@ impl Credit {
         while let Some((at, amount)) = self.grants.pop_front_if(|it| it.0 <= cx.step.middle()) {
             self.coming -= amount;
             self.balance += amount;
-            let mut up_to = in_window(control.in_flight + self.balance, cx.net);
+            let mut up_to = control.in_window(control.in_flight + self.balance, cx.net);
             up_to.0 += control.acked;
             control.signal(at, CcEvent::Grant(up_to), cx.net);
         }

@@ -5,6 +5,7 @@
 
 mod arrival;
 mod backlog;
+mod bit_errors;
 mod control;
 mod credit;
 mod interleaving;
@@ -33,6 +34,8 @@ use crate::board::LinkId;
 use crate::clock::{NEVER, Picos, Step};
 use crate::completions::{Completion, Completions};
 use crate::context::Context;
+use crate::groups;
+use crate::joins::JoinId;
 use crate::network::Network;
 use crate::routing::{Address, Route};
 use crate::tally::Tally;
@@ -68,6 +71,8 @@ pub(crate) struct Qp {
     credit: Option<Box<Credit>>,
     /// The time that the last bytes and their ACKs spent in queues.
     queueing: f32,
+    /// The probability that the links of the route corrupt a full packet.
+    corruption: f32,
     /// The QP's index in its NIC, which a later QP may reuse.
     pub slot: u32,
     /// The link of the port on which the QP sends.
@@ -126,6 +131,8 @@ pub(crate) struct Posted {
     lag: u32,
     /// The window of other traffic whose slices take turns with its own; see [`interleaving`].
     window_of_others: u32,
+    /// The joined unit of which it is a piece.
+    pub join: Option<JoinId>,
     /// When its last byte left and, once that is known, when it arrives.
     pub last_byte_at: Picos,
     pub ready: ReadyMessage,
@@ -212,6 +219,7 @@ impl Qp {
             last_ack: 0,
             ring: RingLatency::default(),
             queueing: 0.0,
+            corruption: 0.0,
             id,
             epoch: net.epoch,
             class: net.class_of(priority).expect("every priority of the load has a class"),
@@ -236,8 +244,35 @@ impl Qp {
         qp
     }
 
+    /// Returns whether this QP and an `other` can be in one [bundle](crate::spread).
+    ///
+    /// They must keep sharing a route, which QPs that choose their way between switches may not. A loss must not hold up all
+    /// members, as it would unless it is a trim. And a receiver divides its credit by QP.
+    pub fn can_bundle(&self, other: &Self, net: &Network<'_>) -> bool {
+        let class = net.classes[usize::from(self.class)];
+        let has_one_switch = self.route.acks.len() == 2;
+        (has_one_switch || groups::sprays(net.fabric))
+            && (class.is_lossless || class.is_trimmed)
+            && !net.corruption.ever_strikes(&self.route.data)
+            && self.credit.is_none()
+            && !self.route.data.is_empty()
+            && (&self.route.data, &self.route.acks) == (&other.route.data, &other.route.acks)
+    }
+
+    /// Returns whether the QP stands for several.
     #[inline]
-    pub fn post(&mut self, ready: ReadyMessage, now: Picos, cx: &Context<'_>) {
+    pub fn is_bundle(&self) -> bool {
+        self.control.members > 1
+    }
+
+    #[inline]
+    pub fn post(
+        &mut self,
+        ready: ReadyMessage,
+        join: Option<JoinId>,
+        now: Picos,
+        cx: &Context<'_>,
+    ) {
         if let Some(config) = &cx.net.fabric.needs.granting
             && self.messages.is_empty()
             && let period = self.busy_from(now)
@@ -265,6 +300,7 @@ impl Qp {
             lateness: 0,
             lag: 0,
             window_of_others: 0,
+            join,
             last_byte_at: now,
             ready,
         });

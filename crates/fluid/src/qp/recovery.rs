@@ -1,4 +1,4 @@
-//! How a QP learns that bytes were dropped or trimmed, and sends them again.
+//! How a QP learns that bytes were dropped, trimmed or corrupted, and sends them again.
 //!
 //! Under selective repeat any bytes that arrive count towards the oldest message, and the sender only has
 //! to send as many more as were lost. Under go-back-N the receiver discards all that follows a gap.
@@ -12,7 +12,6 @@ use fabric_model::units::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Qp;
-use super::control::in_window;
 use super::transit::{Loss, Passage};
 use crate::clock::{NEVER, Picos, time};
 use crate::completions::Completions;
@@ -91,7 +90,7 @@ impl Qp {
         let mut is_revealed = accepted > 0;
         if let Some(Loss { mut bytes, hop, share }) = passage.loss {
             let ahead = self.transit.held_from(hop);
-            if cx.net.classes[usize::from(self.class)].is_trimmed {
+            if cx.net.classes[usize::from(self.class)].is_trimmed && hop < self.route.data.len() {
                 recovery.reports.push_back((report_at, bytes));
                 return accepted;
             } else if settings.nic.recovery == Method::GoBackN {
@@ -119,7 +118,7 @@ impl Qp {
             recovery.unseen += discarded;
             is_revealed = discarded > 0 && recovery.reports.is_empty();
         } else {
-            is_revealed &= self.sent_in_step > 0;
+            is_revealed &= self.sent_in_step > 0 || passage.follows_corruption;
         }
         if is_revealed && recovery.unseen > 0 {
             recovery.reports.push_back((report_at, std::mem::take(&mut recovery.unseen)));
@@ -170,15 +169,23 @@ impl Qp {
                 recovery.next_round = at + round_trip;
             }
             if net.classes[usize::from(self.class)].is_trimmed {
-                if is_first_in_round_trip && net.fabric.needs.cnp_interval.is_some() {
-                    self.control.signal(at, CcEvent::Cnp, net);
-                }
-                for first in (0..bytes).step_by(net.packet as usize) {
-                    let packet = net.packet.min(bytes - first);
+                let of_each = self.control.packet_of_each(net);
+                for first in (0..bytes).step_by(of_each as usize) {
+                    let mut packet = of_each.min(bytes - first);
                     self.control.in_flight = self.control.in_flight.saturating_sub(packet);
+                    if self.control.members > 1 {
+                        // The member whose scheme this is loses whole packets.
+                        if self.random.below(of_each as usize) as u64 >= packet {
+                            continue;
+                        }
+                        packet = of_each;
+                    }
+                    if is_first_in_round_trip && net.fabric.needs.cnp_interval.is_some() {
+                        self.control.signal(at, CcEvent::Cnp, net);
+                    }
                     let trim = Trim {
-                        bytes: in_window(packet, net),
-                        in_flight: in_window(self.control.in_flight, net),
+                        bytes: self.control.in_window(packet, net),
+                        in_flight: self.control.in_window(self.control.in_flight, net),
                         rtt: Duration::from_picos(self.route.there(net.packet) + self.route.back),
                         is_first_in_round_trip: std::mem::take(&mut is_first_in_round_trip),
                         ..Trim::default()
@@ -202,15 +209,15 @@ impl Qp {
         self.sending = self.messages.partition_point(|it| it.end <= self.sent) as u32;
     }
 
-    fn record_loss(&self, loss: Loss, cx: &mut Context<'_>) {
-        let (link, priority) = (self.route.data[loss.hop], self.priority);
+    fn record_loss(&mut self, loss: Loss, cx: &mut Context<'_>) {
+        let (packets, priority) = (loss.bytes.div_ceil(cx.net.packet), self.priority);
+        cx.signals.lost_packets += packets;
+        cx.board.queue(self.route.data[0], self.class).totals.lost_packets.add(packets);
+        let Some(&link) = self.route.data.get(loss.hop) else { return self.record_corruption(cx) };
         let (src, dst, at) = (self.address.src, self.address.dst, time(cx.step.from));
         let ports = &cx.net.link(link).ports;
         let any = (cx.step.number as usize + src.index()).checked_rem(ports.len());
         let (node, port) = any.map_or((dst, self.address.port), |index| ports[index]);
-        let packets = loss.bytes.div_ceil(cx.net.packet);
-        cx.signals.lost_packets += packets;
-        cx.board.queue(self.route.data[0], self.class).totals.lost_packets.add(packets);
         let (event, copies) = if cx.net.classes[usize::from(self.class)].is_trimmed {
             cx.board.queue(link, self.class).totals.trimmed_packets.add(packets);
             let trims =

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::Qp;
+use super::control::BYTES_PER_PICO;
 use crate::clock::{NEVER, Picos, time};
 use crate::completions::Completions;
 use crate::context::Context;
@@ -110,6 +111,7 @@ impl Qp {
             self.probe.change_links(old, new);
         }
         self.route = route;
+        self.follow_bit_errors(cx);
         self.link = cx.net.links.at(self.address.src, self.address.port);
     }
 
@@ -140,7 +142,7 @@ impl Qp {
 
     /// Returns [`Outage::sends_until`] for a QP that gets no more answers from now on.
     fn sends_blindly_until(&self, cx: &Context<'_>) -> Picos {
-        let (routing, limits) = (&cx.net.routing, self.control.limits);
+        let routing = &cx.net.routing;
         let unsent = self.end - self.sent;
         let is_connected = routing.connects(self.address);
         if !is_connected {
@@ -153,8 +155,9 @@ impl Qp {
         if is_held || waits_for_link || asks_for_credit || self.wait_for_probe(0, cx).is_some() {
             return NEVER;
         }
-        let bytes = (unsent as f64).min(limits.window);
-        cx.step.from.saturating_add((bytes * 8e12 / limits.rate.as_bps()) as Picos)
+        let bytes = (unsent as f64).min(self.control.window());
+        let rate = self.control.rate().min(self.control.path.line_rate.as_bps() * BYTES_PER_PICO);
+        cx.step.from.saturating_add((bytes / rate) as Picos)
     }
 
     /// Runs the timers of a QP that has messages and no route.

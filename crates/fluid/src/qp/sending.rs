@@ -3,14 +3,12 @@
 use fabric_model::ids::QpId;
 use fabric_model::record::Event;
 
+use super::control::BYTES_PER_PICO;
 use super::telemetry::Sending;
 use super::{Allowance, Posted, Qp, Turns};
 use crate::clock::{NEVER, Picos, Step};
 use crate::completions::Completions;
 use crate::context::Context;
-
-/// Converts bits per second to bytes per picosecond.
-const BYTES_PER_PICO: f64 = 1.0 / 8e12;
 
 /// What a QP has yet to send, and its highest rate in bytes per picosecond.
 pub(crate) struct Demand {
@@ -45,10 +43,11 @@ impl Qp {
         let is_calm = queues.all(|queue| queue.is_calm.get() && !self.reads_acks)
             && self.recovery.as_ref().is_none_or(|it| it.is_over())
             && self.credit.is_none()
+            && self.corruption == 0.0
             && !self.route.data.is_empty();
         is_calm.then(|| Demand {
             bytes: (self.end - self.sent) as i64 as f64,
-            rate: self.control.limits.rate.as_bps() * BYTES_PER_PICO,
+            rate: self.control.rate(),
         })
     }
 
@@ -124,7 +123,7 @@ impl Qp {
             self.pacer.held_until = NEVER;
             return None;
         }
-        let mut rate = self.control.limits.rate.as_bps() * BYTES_PER_PICO;
+        let mut rate = self.control.rate();
         if let Some(window) = message.ready.window() {
             // The units of several ranks share a relay's QP. Their slices would take turns, so their windows add up.
             let own = window.as_f64() * f64::from(self.most_waiting);
@@ -166,7 +165,7 @@ impl Qp {
         }
         (self.sent_from, self.sent_until) = (from, until);
 
-        let rate = self.control.limits.rate.as_bps() * BYTES_PER_PICO;
+        let rate = self.control.rate();
         self.pacer.on_sent(self.sent_in_step, rate);
         let (bytes, is_last) = (self.sent_in_step, self.sent == self.end);
         if cx.net.fabric.needs.telemetry {

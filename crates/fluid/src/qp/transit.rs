@@ -64,7 +64,7 @@ impl Watch {
 }
 
 /// What became of a QP's bytes in one step.
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Passage {
     pub arrived: u64,
     /// The probability that an arriving packet has an ECN mark.
@@ -75,6 +75,8 @@ pub(super) struct Passage {
     /// How early the queues pass on the last bytes of the step, together.
     pub lead: f32,
     pub loss: Option<Loss>,
+    /// Whether the bytes were sent after a packet that a link has corrupted in this step.
+    pub follows_corruption: bool,
 }
 
 impl Passage {
@@ -97,7 +99,7 @@ impl Passage {
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Loss {
     pub bytes: u64,
-    /// The position in the route of the last link that lost any.
+    /// The position in the route of the last queue that lost any. It is beyond the route if the bytes were corrupted.
     pub hop: usize,
     /// The share of that link's arrivals that it lost.
     pub share: f64,

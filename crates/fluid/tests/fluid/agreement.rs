@@ -188,3 +188,16 @@ fn under_telemetry_the_senders_at_the_receivers_leaf_end_first() {
     let [fluid, packets] = assert_agree(text, "hpcc", &[], 0.05);
     assert_near(fluid.loads["load"].total_time, packets.loads["load"].total_time, 0.08);
 }
+
+#[test]
+fn storage_reaches_every_rail_of_a_rail_only_fabric_whose_nics_spray() {
+    for attach in ["own-leaves", "shared-leaves"] {
+        let text = format!(
+            "servers = {{ count = 4, gpus = 4 }}
+             storage = {{ hosts = 4, attach = '{attach}' }}
+             topology = {{ kind = 'rail-only', servers_per_leaf = 2, rate = '100Gbps' }}
+             reads = [{{ tag = 'load', servers = 'storage', clients = '0-15', bytes = '2MB', count = 16, in_turn = true }}]"
+        );
+        assert_agree(&text, "nscc", TRIMMED, 0.15);
+    }
+}

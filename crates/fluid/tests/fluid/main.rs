@@ -3,6 +3,7 @@
 mod agreement;
 mod closed_forms;
 mod harness;
+mod joined_units;
 mod queues;
 mod recovery;
 mod repeatability;

@@ -4,7 +4,7 @@ use fabric_fluid::Fluid;
 use fabric_model::units::{Duration, Time};
 
 use crate::agreement::assert_agree;
-use crate::harness::{Figures, assert_near, experiment, fluid, packets};
+use crate::harness::{Figures, TRIMMED, assert_near, experiment, fluid, packets};
 
 /// Returns the figures of a fluid run under DCQCN, which must end within so many `milliseconds`.
 fn ended_within(milliseconds: u64, text: &str) -> Figures {
@@ -144,4 +144,29 @@ fn a_link_that_is_slow_for_a_part_of_each_step_has_its_mean_rate() {
         reads = [{ tag = 'load', clients = '0', servers = '1', bytes = '1MB' }]
         faults = [{ kind = 'slow_link', a = 2, b = 0, at = '100ns', rate = '7Gbps', for = '4800ns', times = 200, every = '5us' }]";
     assert_agree(text, "pfc-only", &[], 0.03);
+}
+
+#[test]
+fn bit_errors_lose_as_many_packets_and_cost_as_much_time_as_with_packets() {
+    let text = "topology = { kind = 'star', hosts = 2 }
+        reads = [{ tag = 'load', clients = '0', servers = '1', bytes = '200MB' }]
+        nic.rto = '100us'
+        faults = [{ kind = 'bit_errors', a = 2, b = 0, ber = 2e-7, at = '2ms', for = '12ms' }]";
+    let repeat = &["nic.recovery=selective-repeat"][..];
+    for (scheme, sets) in [("pfc-only", &[][..]), ("pfc-only", repeat), ("nscc", TRIMMED)] {
+        let [fluid, packets] = assert_agree(text, scheme, sets, 0.1);
+        assert_near(fluid.lost_packets as f64, packets.lost_packets as f64, 0.25);
+    }
+}
+
+#[test]
+fn only_the_corruption_of_a_last_packet_costs_a_timeout() {
+    let text = "topology = { kind = 'star', hosts = 2 }
+        reads = [{ tag = 'load', clients = '0', servers = '1', bytes = '40kB', count = 2000, every = '3ms' }]
+        nic.rto = '1ms'
+        faults = [{ kind = 'bit_errors', a = 2, b = 0, ber = 2e-6, at = '0us' }]";
+    let experiment = experiment(text, "pfc-only", &[]);
+    let [fluid, packets] = [fluid, packets]
+        .map(|run| Figures::of(&experiment, &run(&experiment)).loads["load"].total_time);
+    assert_near(fluid, packets, 0.35);
 }

@@ -25,6 +25,8 @@ impl WorkloadRunner {
     ///
     /// - All slices of one stripe of a send, or of a connection of an all-to-all, are one message. The
     ///   network should keep to its [`ReadyMessage::window`].
+    /// - If it `joins_channels`, all that an all-to-all sends to one peer is one message. The network must spread it over
+    ///   the QPs of its [`ReadyMessage::joined_channels`].
     /// - Several consecutive slices of a ring are one message, which must take its
     ///   [`ReadyMessage::extra_latencies`]. That needs `may_dilate_rings`, and that no fault takes any GPU out of service.
     /// - One clear-to-send may stand for several.
@@ -33,7 +35,12 @@ impl WorkloadRunner {
     ///
     /// This does nothing if a fault ever takes a GPU of the host's domain out of service, or if receivers
     /// learn of messages only at their ACKs. [`crate::hand_over::HandOver::split_units`] undoes it.
-    pub fn use_coarse_units(&mut self, fabric: &Fabric, may_dilate_rings: bool) {
+    pub fn use_coarse_units(
+        &mut self,
+        fabric: &Fabric,
+        may_dilate_rings: bool,
+        joins_channels: bool,
+    ) {
         let has_outages = self.scale_up.as_ref().is_some_and(|link| link.has_outages());
         if !has_outages && !fabric.receivers_learn_at_ack() {
             // All ranks of a ring must agree, and one whose domain has outages sends single slices.
@@ -42,6 +49,7 @@ impl WorkloadRunner {
             self.set_granularity(Granularity::Coarse {
                 round_trip: fabric.base_rtt,
                 dilates_rings,
+                joins_channels,
             });
         }
     }
@@ -65,7 +73,7 @@ impl WorkloadRunner {
         let slices = (0..count).filter_map(|it| later_slice(id, it, unit.status, fabric));
         let mut slices = slices.peekable();
         let mut split = Split {
-            arrived: Outcome { id, slices: 0, status: CompletionStatus::Succeeded },
+            arrived: Outcome { slices: 0, ..Outcome::of(id, CompletionStatus::Succeeded) },
             arrived_bytes: Bytes::ZERO,
             next: Vec::new(),
         };
@@ -87,7 +95,11 @@ impl WorkloadRunner {
     /// them from those that it receives, even if it uses single slices itself.
     #[cold]
     pub(super) fn split_due(&mut self, earlier: usize, cx: &Context<'_>) {
-        for ready in self.due.split_off(earlier) {
+        let separated = |it: ReadyMessage| match it.is_joined() {
+            true => it.separated(&cx.fabric.loads),
+            false => vec![it],
+        };
+        for ready in self.due.split_off(earlier).into_iter().flat_map(separated) {
             if ready.slices() > 1 {
                 let split = self.split(&ready, Bytes::ZERO, cx.fabric);
                 self.due.extend(split.next);

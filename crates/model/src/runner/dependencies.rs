@@ -127,7 +127,8 @@ impl WorkloadRunner {
     /// Gives the scale-up domain its messages. A message that depended on a failed one fails too, without
     /// being sent, and its destination is told so out of band.
     fn dispatch_messages(&mut self, earlier: usize, cx: &mut Context<'_>) {
-        if !self.is_coarse && self.due[earlier..].iter().any(|it| it.slices() > 1) {
+        if !self.is_coarse && self.due[earlier..].iter().any(|it| it.slices() > 1 || it.is_joined())
+        {
             self.split_due(earlier, cx);
         }
         let mut kept = earlier;
@@ -148,7 +149,9 @@ impl WorkloadRunner {
                 | Role::Slices { .. }
                 | Role::Dilated { .. }
                 | Role::ForRelay { .. }
-                | Role::ClearToSends { .. } => {}
+                | Role::ClearToSends { .. }
+                | Role::Joined { .. }
+                | Role::JoinedClearToSends => {}
                 Role::Held { since } => {
                     if !tally_beginning(message.id, since, cx) {
                         cx.record(Event::Held { id: message.id, since });
@@ -183,7 +186,7 @@ impl WorkloadRunner {
 /// Tells the destination of a `message` that its workload must stop waiting for it.
 pub(super) fn announce_failure(message: &ReadyMessage, cx: &mut Context<'_>) {
     let event = match message.slices() {
-        1 => OutOfBandEvent::MessageAbandoned(trailer_of(message), None),
+        1 if !message.is_joined() => OutOfBandEvent::MessageAbandoned(trailer_of(message), None),
         _ => OutOfBandEvent::UnitEnded(message.outcome(CompletionStatus::Failed)),
     };
     cx.send_out_of_band(message.message.dst, event);

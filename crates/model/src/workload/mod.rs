@@ -355,14 +355,14 @@ impl Workload {
     pub(crate) fn on_message_completed(
         &mut self,
         now: Time,
-        Outcome { id, slices, status }: Outcome,
+        Outcome { id, slices, is_joined, status }: Outcome,
         loads: &[Load],
         ready: &mut Vec<ReadyMessage>,
     ) {
         self.on_dependency_resolved(now, Dependency::Delivered(id), status);
         let completion = match id.cleared_message() {
-            Some(id) => Completion { id, kind: CompletionKind::Cleared, slices, status },
-            None => Completion { id, kind: CompletionKind::Received, slices, status },
+            Some(id) => Completion { id, kind: CompletionKind::Cleared, slices, is_joined, status },
+            None => Completion { id, kind: CompletionKind::Received, slices, is_joined, status },
         };
         if self.has_writes && completion.kind == CompletionKind::Cleared {
             // A relay reports the ACK of a write in this way.
@@ -377,7 +377,7 @@ impl Workload {
     pub(crate) fn on_message_acked(
         &mut self,
         now: Time,
-        Outcome { id, slices, status }: Outcome,
+        Outcome { id, slices, is_joined, status }: Outcome,
         loads: &[Load],
         ready: &mut Vec<ReadyMessage>,
     ) {
@@ -390,7 +390,7 @@ impl Workload {
         }
         self.on_completion(
             now,
-            Completion { id, kind: CompletionKind::Acked, slices, status },
+            Completion { id, kind: CompletionKind::Acked, slices, is_joined, status },
             loads,
             ready,
         );

@@ -1,10 +1,15 @@
 //! The messages that a workload gives to the network.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
+use super::{Load, launch_of};
 use crate::ids::MessageId;
 use crate::message::{CompletionStatus, Message, Outcome, Subscribers};
 use crate::units::{Bytes, Duration, Time};
+
+const ONLY_COLLECTIVES: &str = "only collectives join messages";
 
 /// A message that is ready to be posted, because its start time has come and its dependencies are
 /// resolved.
@@ -64,6 +69,20 @@ pub(crate) enum Role {
     ClearToSends {
         count: u32,
     },
+    /// A joined unit, which is `count` messages: all stripes of all slices on all channels for one peer.
+    Joined {
+        /// Since when the sender has had the data, or [`Time::NEVER`] if it is a relay.
+        since: Time,
+        count: u32,
+        channels: u8,
+        stripes: u8,
+        /// How many slices of each channel may be in flight.
+        window: u8,
+        /// Whether a relay passes it on, which it begins to do when the first slices have arrived.
+        is_for_relay: bool,
+    },
+    /// The first clear-to-sends of all channels for one peer.
+    JoinedClearToSends,
 }
 
 impl ReadyMessage {
@@ -78,18 +97,54 @@ impl ReadyMessage {
         match self.role {
             Role::Slices { count, .. }
             | Role::ForRelay { count, .. }
+            | Role::Joined { count, .. }
             | Role::ClearToSends { count } => count,
             Role::Dilated { count, .. } => count.into(),
-            Role::Plain | Role::Held { .. } | Role::ClearToSend { .. } => 1,
+            Role::Plain
+            | Role::Held { .. }
+            | Role::ClearToSend { .. }
+            | Role::JoinedClearToSends => 1,
         }
+    }
+
+    /// Returns whether this stands for the units or the clear-to-sends of all channels of an all-to-all's peer.
+    #[inline]
+    pub fn is_joined(&self) -> bool {
+        matches!(self.role, Role::Joined { .. } | Role::JoinedClearToSends)
+    }
+
+    /// If this is a joined unit, returns the channels over whose QPs it must be spread evenly.
+    #[inline]
+    pub fn joined_channels(&self) -> Option<Range<u8>> {
+        let Role::Joined { channels, .. } = self.role else { return None };
+        Some(self.channel..self.channel + channels)
+    }
+
+    /// Returns by how much the ids of a joined unit's slices rise from one channel to the next.
+    pub fn ids_per_channel(&self, loads: &[Load]) -> u64 {
+        launch_of(loads, self.message.id).expect(ONLY_COLLECTIVES).ids_per_channel()
+    }
+
+    /// Returns what a [joined](Self::is_joined) message stands for, channel after channel and stripe after stripe.
+    pub fn separated(&self, loads: &[Load]) -> Vec<Self> {
+        let id = self.message.id;
+        let launch = launch_of(loads, id.cleared_message().unwrap_or(id));
+        let since = self.ready_at().unwrap_or(Time::NEVER);
+        launch.expect(ONLY_COLLECTIVES).separate(id, since, self.status)
     }
 
     /// Returns how much of the payload may be unacknowledged, if this is a coarse unit that is larger than
     /// NCCL's window.
     #[inline]
     pub fn window(&self) -> Option<Bytes> {
-        let Role::Slices { count, window, .. } = self.role else { return None };
-        (count > window.into())
+        let (count, window) = match self.role {
+            Role::Slices { count, window, .. } => (count, u32::from(window)),
+            Role::Joined { count, channels, stripes, window, .. } => {
+                (count, u32::from(window) * u32::from(channels) * u32::from(stripes))
+            }
+            _ => return None,
+        };
+        (count > window)
             .then(|| Bytes(self.message.bytes.0.div_ceil(count.into()) * u64::from(window)))
     }
 
@@ -107,6 +162,7 @@ impl ReadyMessage {
         match self.role {
             Role::Slices { since, .. }
             | Role::Dilated { since, .. }
+            | Role::Joined { since, .. }
             | Role::ForRelay { since, .. } => Some(since).filter(|&it| it != Time::NEVER),
             _ => None,
         }
@@ -119,7 +175,7 @@ impl ReadyMessage {
     }
 
     pub(crate) fn outcome(&self, status: CompletionStatus) -> Outcome {
-        Outcome { id: self.message.id, slices: self.slices(), status }
+        Outcome { id: self.message.id, slices: self.slices(), is_joined: self.is_joined(), status }
     }
 }
 
@@ -130,7 +186,7 @@ pub(crate) enum Granularity {
     #[default]
     Slices,
     /// One message may stand for several. `round_trip` is the longest of the unloaded network.
-    Coarse { round_trip: Duration, dilates_rings: bool },
+    Coarse { round_trip: Duration, dilates_rings: bool, joins_channels: bool },
 }
 
 impl Granularity {

@@ -67,6 +67,11 @@ pub(crate) fn find(evidence: &Evidence<'_>) -> Estimation {
     buffers::find(&experiment.fabric, usage, &mut gaps);
     cuts::find(&experiment.fabric, usage, &mut gaps);
     settings::find(experiment, usage, &mut gaps);
+    gaps.add_if(
+        usage.observed.has_corruption,
+        "a link corrupts bits, and luck decides whether a lost packet costs a timeout",
+        &[Effect::Worse, Effect::Better, Effect::Drops, Effect::Undelivered],
+    );
     resolution::find(&experiment.fabric, usage, &mut gaps);
     windows::find(evidence, &mut gaps);
     // A figure is given the first reason that moves it, and a fault is the likeliest cause of what windows have shown.

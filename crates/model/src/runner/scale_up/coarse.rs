@@ -37,6 +37,7 @@ struct Unit {
     message: Message,
     slices: u32,
     stripes: u8,
+    is_joined: bool,
     is_last: bool,
     extra_latencies: f32,
     ready_at: Time,
@@ -47,6 +48,13 @@ struct Unit {
     work_after_news: Option<Duration>,
     /// The unit that waits for this one.
     next: Option<u32>,
+}
+
+impl Unit {
+    fn outcome(&self) -> Outcome {
+        let Self { message, slices, is_joined, .. } = *self;
+        Outcome { id: message.id, slices, is_joined, status: CompletionStatus::Succeeded }
+    }
 }
 
 impl Units {
@@ -67,6 +75,11 @@ impl Units {
             Role::ForRelay { count, stripes, .. } => {
                 (Duration::from_picos(work.as_picos() / u64::from(count)), stripes, true)
             }
+            Role::Joined { count, channels, stripes, is_for_relay, .. } => {
+                let slices = count.div_ceil(u32::from(channels) * u32::from(stripes));
+                let parts = if is_for_relay { slices.into() } else { 1 };
+                (Duration::from_picos(work.as_picos() / parts), 1, true)
+            }
             role => (
                 work,
                 1,
@@ -80,6 +93,7 @@ impl Units {
             message: ready.message,
             slices: ready.slices(),
             stripes,
+            is_joined: ready.is_joined(),
             is_last,
             extra_latencies: ready.extra_latencies().unwrap_or_default(),
             ready_at: ready.ready_at().unwrap_or(cx.now),
@@ -94,7 +108,7 @@ impl Units {
             None => self.units.push(unit),
         }
         // The slices for a relay take turns with those of other connections, so their units do not queue.
-        if !matches!(ready.role, Role::ForRelay { .. }) {
+        if !matches!(ready.role, Role::ForRelay { .. } | Role::Joined { is_for_relay: true, .. }) {
             let queue = (ready.message.dst, ready.channel);
             if let Some((_, newest)) = self.newest.iter_mut().find(|it| it.0 == queue) {
                 self.units[std::mem::replace(newest, index) as usize].next = Some(index);
@@ -115,8 +129,7 @@ impl Units {
         cx: &mut Context<'_>,
     ) -> Option<(u32, Duration)> {
         let unit = &mut self.units[index as usize];
-        let Message { id, dst, .. } = unit.message;
-        let outcome = Outcome { id, slices: unit.slices, status: CompletionStatus::Succeeded };
+        let (dst, outcome) = (unit.message.dst, unit.outcome());
         if let Some(work) = unit.work_after_news.take() {
             cx.announce_unit(
                 dst,
@@ -143,11 +156,9 @@ impl Units {
 
     /// Offers to `replace` each unit. It keeps its time on the link.
     pub fn change(&mut self, mut replace: impl FnMut(Outcome) -> Option<ReadyMessage>) {
-        let status = CompletionStatus::Succeeded;
         for (index, unit) in (0..).zip(&mut self.units) {
             if !self.free_indexes.contains(&index)
-                && let Some(new) =
-                    replace(Outcome { id: unit.message.id, slices: unit.slices, status })
+                && let Some(new) = replace(unit.outcome())
             {
                 unit.message = new.message;
                 unit.slices = new.slices();

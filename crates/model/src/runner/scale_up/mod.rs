@@ -132,8 +132,13 @@ impl ScaleUpLink {
     #[inline]
     pub fn post(&mut self, ready: &ReadyMessage, cx: &mut Context<'_>) {
         self.work += ready.message.bytes.min(MAX_WORK_OF_SCALE_UP_TRANSFER);
-        if matches!(ready.role, Role::Slices { .. } | Role::Dilated { .. } | Role::ForRelay { .. })
-        {
+        if matches!(
+            ready.role,
+            Role::Slices { .. }
+                | Role::Dilated { .. }
+                | Role::ForRelay { .. }
+                | Role::Joined { .. }
+        ) {
             self.egress.post_unit(ready, cx);
         } else if ready.message.id.is_clear_to_send()
             && self.arrives_unhindered(ready.message.dst, cx)

@@ -17,6 +17,8 @@ pub(crate) struct Completion {
     pub kind: CompletionKind,
     /// See [`ReadyMessage::slices`].
     pub slices: u32,
+    /// See [`ReadyMessage::is_joined`].
+    pub is_joined: bool,
     pub status: CompletionStatus,
 }
 
@@ -58,6 +60,7 @@ enum Progress {
     Nccl(nccl::Progress),
     Collapsed(nccl::CollapsedProgress),
     Simai(simai::Progress),
+    Joined(nccl::Joined),
 }
 
 impl Participant {
@@ -76,6 +79,7 @@ impl Participant {
     pub fn set_granularity(&mut self, granularity: Granularity) {
         match &mut self.progress {
             Progress::Nccl(progress) => progress.set_granularity(granularity),
+            Progress::Joined(progress) => progress.set_granularity(granularity),
             Progress::Collapsed(progress) => progress.is_coarse = granularity.is_coarse(),
             Progress::Ideal(_) | Progress::Simai(_) => {}
         }
@@ -107,6 +111,10 @@ impl Participant {
     ) {
         match &mut self.progress {
             Progress::Ideal(progress) => progress.begin(status, launch, ready),
+            Progress::Nccl(progress) if progress.can_join(status, launch) => {
+                self.progress = Progress::Joined(progress.begin_joined(now, launch, ready));
+            }
+            Progress::Joined(_) => unreachable!("it has begun"),
             Progress::Nccl(progress) => progress.begin(now, status, launch, ready),
             Progress::Collapsed(progress) => progress.begin(now, status, launch, ready),
             Progress::Simai(progress) => progress.begin(now, status, launch),
@@ -127,6 +135,11 @@ impl Participant {
             Progress::Nccl(progress) => progress.on_completion(now, completion, launch, ready),
             Progress::Collapsed(progress) => progress.on_completion(now, completion, launch, ready),
             Progress::Simai(progress) => progress.on_completion(now, completion, launch),
+            Progress::Joined(progress) => {
+                if let Some(separate) = progress.on_event(now, Some(completion), launch, ready) {
+                    self.progress = Progress::Nccl(separate);
+                }
+            }
         }
     }
 
@@ -138,6 +151,11 @@ impl Participant {
             Progress::Nccl(progress) => progress.on_timer(now, launch, ready),
             Progress::Collapsed(progress) => progress.on_timer(now, launch, ready),
             Progress::Simai(progress) => progress.on_timer(now, launch, ready),
+            Progress::Joined(progress) => {
+                if let Some(separate) = progress.on_event(now, None, launch, ready) {
+                    self.progress = Progress::Nccl(separate);
+                }
+            }
         }
     }
 
@@ -149,6 +167,7 @@ impl Participant {
             Progress::Nccl(progress) => progress.next_timer(),
             Progress::Collapsed(progress) => progress.next_timer(),
             Progress::Simai(progress) => progress.next_timer(),
+            Progress::Joined(progress) => progress.next_timer(),
         }
     }
 
@@ -160,6 +179,7 @@ impl Participant {
             Progress::Nccl(progress) => progress.outcome(),
             Progress::Collapsed(progress) => progress.outcome(),
             Progress::Simai(progress) => progress.outcome(),
+            Progress::Joined(progress) => progress.outcome(),
         }
     }
 
@@ -175,6 +195,7 @@ impl Participant {
     pub fn remaining(&self, launch: Launch<'_>, most: usize) -> Remaining {
         let mut listed = match &self.progress {
             Progress::Nccl(progress) => return progress.remaining(launch, most),
+            Progress::Joined(progress) => return progress.remaining(launch, most),
             Progress::Ideal(progress) => progress.remaining(launch),
             Progress::Collapsed(progress) => progress.remaining(launch),
             Progress::Simai(progress) => progress.remaining(launch),

@@ -5,13 +5,14 @@
 //! which says who sends which slices to whom. The `transport` turns a slice into messages, and `progress`
 //! decides from a rank's `connections` when it may send them. A ring inside one scale-up domain is
 //! `collapsed` instead. For an engine without packets, `units` joins the slices of a send into one message,
-//! and `dilation` joins those of a ring.
+//! `joined` does so for all channels of an all-to-all, and `dilation` joins the slices of a ring.
 
 mod any_pattern;
 mod collapsed;
 mod connections;
 mod dilation;
 mod direct;
+mod joined;
 mod pattern;
 mod progress;
 mod ring;
@@ -27,7 +28,7 @@ use serde::{Deserialize, Serialize};
 
 pub(super) use collapsed::{Collapsed, CollapsedProgress};
 pub(crate) use dilation::RingPlace;
-pub(super) use progress::Progress;
+pub(super) use progress::{Joined, Progress};
 pub use transport::CLEAR_TO_SEND_BYTES;
 pub(super) use transport::Transport;
 
@@ -75,6 +76,8 @@ pub(super) struct Schedule {
     /// The longest round trip on which the windows of all sends together keep a NIC busy. It is `None` if
     /// the slices of a connection cannot be joined into one coarse unit for each stripe.
     covered_round_trip: Option<Duration>,
+    /// The same for [`joined`] units. It is `None` if this is no all-to-all that can have them.
+    joined_round_trip: Option<Duration>,
     /// How the slices of a ring are joined into coarse units, if they can be.
     dilation: Option<Dilation>,
     /// How many rounds of an all-to-all run at once.
@@ -128,6 +131,7 @@ impl Schedule {
             max_slices: 0,
             window: SLOTS as u32,
             covered_round_trip: None,
+            joined_round_trip: None,
             dilation: None,
             concurrent_rounds: 1,
             stripes: stripes.clamp(1, MAX_STRIPES) as u8,
@@ -144,12 +148,19 @@ impl Schedule {
         let share = schedule.share(call.bytes, 0);
         if algorithm == Algorithm::Direct {
             schedule.plan_sends(call, communicator, topology, nccl);
-            // Slices that take several QPs in turn use more paths than one message can.
-            if settings.nic.qps != QpCount::PerMessage && nccl.qps(&settings.nic, ports) == stripes
-            {
-                let nic_rate = Rate::from_bps(communicator.slowest_nic(topology));
-                schedule.covered_round_trip = schedule.round_trip_covered_at(nic_rate);
-            }
+            let nic_rate = Rate::from_bps(communicator.slowest_nic(topology));
+            let covered = schedule
+                .round_trip_covered_at(nic_rate)
+                .filter(|_| settings.nic.qps != QpCount::PerMessage);
+            // Slices that take several QPs in turn use more paths than the message of one stripe can.
+            schedule.covered_round_trip =
+                covered.filter(|_| nccl.qps(&settings.nic, ports) == stripes);
+            let messages = call.bytes.0 / schedule.chunk.0.max(1) * u64::from(schedule.stripes);
+            let can_join = call.operation == Operation::AllToAll
+                && !schedule.may_crowd_receiver
+                && schedule.max_legs <= 2
+                && messages <= MAX_SLICES;
+            schedule.joined_round_trip = covered.filter(|_| can_join);
         } else if algorithm == Algorithm::Tree || call.operation.has_root() {
             schedule.chunk = match (call.chunk, algorithm) {
                 (Some(chunk), _) => call.checked_chunk(chunk)?.min(buffer),

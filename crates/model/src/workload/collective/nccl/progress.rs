@@ -7,6 +7,7 @@
 //! It leaves the send buffer when it is acknowledged.
 
 mod dilated;
+mod joined;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -20,6 +21,7 @@ use crate::units::{Duration, Time};
 use crate::workload::collective::{Completion, CompletionKind, Launch, Remaining};
 use crate::workload::{CompletionStatus, Granularity, ReadyMessage, Role, SortedQueue};
 use dilated::Dilated;
+pub(in crate::workload::collective) use joined::Joined;
 
 /// A rank with no more thread groups than this prefetches them all, before it knows which an event is for.
 const MAX_PREFETCHED_GROUPS: usize = 4;
@@ -136,8 +138,11 @@ impl Progress {
         launch: Launch<'_>,
         ready: &mut Vec<ReadyMessage>,
     ) {
+        let Completion { id, kind, slices, status, is_joined } = completion;
+        if is_joined {
+            return self.on_joined_completion(now, completion, launch, ready);
+        }
         let (transport, shared) = (Transport::new(launch), &mut self.shared);
-        let Completion { id, kind, slices, status } = completion;
         let address @ Address { slice, leg, .. } = transport.address_of(id);
         if kind == CompletionKind::Acked && leg > 0 {
             // Nothing waits for the ACKs of a relay.

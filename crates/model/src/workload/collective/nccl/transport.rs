@@ -160,6 +160,7 @@ impl<'a> Transport<'a> {
         ready: &mut Vec<ReadyMessage>,
     ) -> bool {
         match completion.kind {
+            _ if completion.is_joined => self.forward_joined(address, completion, ready),
             CompletionKind::Received => self.forward_data(address, completion, ready),
             CompletionKind::Cleared if address.leg > 0 => {
                 let leg = self.path(address.connection).backwards(address.leg - 1);

@@ -1,7 +1,10 @@
 //! The sending half of a host's NIC: it opens QPs, and steps those that have bytes to move.
 
+mod joined;
+
 use fabric_model::ecmp::QpOpener;
-use fabric_model::ids::NodeId;
+use fabric_model::ids::{NodeId, QpId};
+use fabric_model::record::Posting;
 use fabric_model::workload::{ReadyMessage, launch_of};
 use fabric_model::{Fabric, prefetch};
 use rustc_hash::FxHashMap;
@@ -11,12 +14,14 @@ use smallvec::SmallVec;
 use crate::arbiter::{self, Sender};
 
 use crate::clear_to_send::ClearToSends;
-use crate::clock::{NEVER, Picos};
+use crate::clock::{NEVER, Picos, time};
 use crate::completions::Completions;
 use crate::context::{Context, Post};
+use crate::joins::JoinId;
 use crate::lane::Lane;
 use crate::qp::Qp;
 use crate::routing::Address;
+use crate::spread::Spread;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(C)]
@@ -31,7 +36,7 @@ pub(crate) struct Nic {
     /// The QPs of each destination, priority and channel.
     pools: FxHashMap<u64, Pool>,
     clear_to_sends: ClearToSends,
-    host: NodeId,
+    pub host: NodeId,
     /// Whether the last message that was posted belongs to no collective.
     has_timed_messages: bool,
     /// The [lag](crate::qp::lag) of the last message that was posted.
@@ -41,6 +46,9 @@ pub(crate) struct Nic {
     /// The slots of the QPs that were opened for a single message, which has ended.
     free_slots: Vec<u32>,
     opener: Box<QpOpener>,
+    /// The spreads, and the index of each by the key of its first pool and its number of channels.
+    pub spreads: Vec<Spread>,
+    spread_indexes: FxHashMap<(u64, u8), u32>,
 }
 
 /// QPs that carry messages in turn.
@@ -67,12 +75,27 @@ impl Nic {
             completions: Completions::default(),
 
             pools: FxHashMap::default(),
+            spreads: Vec::new(),
+            spread_indexes: FxHashMap::default(),
             opener: Box::new(QpOpener::new(fabric, host)),
         }
     }
 
     pub fn open_qps(&self) -> impl Iterator<Item = &Qp> {
         self.qps.iter().filter(|qp| qp.is_open)
+    }
+
+    /// Iterates over the messages that have not ended, other than clear-to-sends.
+    pub fn unfinished(&self) -> impl Iterator<Item = (&ReadyMessage, Posting)> {
+        let of_qps = self.open_qps().flat_map(|qp| {
+            let messages = (qp.posted - qp.messages.len() as u64..).zip(&qp.messages);
+            let own = messages
+                .filter(|(_, it)| it.join.is_none() && !it.ready.message.id.is_clear_to_send());
+            own.map(|(sequence, it)| {
+                (&it.ready, Posting { start: time(it.posted_at), qp: QpId(qp.id), sequence })
+            })
+        });
+        of_qps.chain(self.completions.joins.iter().map(|(_, it)| (&it.unit, self.posting_of(it))))
     }
 
     pub fn close(&mut self, slot: u32) {
@@ -129,13 +152,24 @@ impl Nic {
         {
             return false;
         }
-        post.slot = self.qp_for(key, &post.ready, cx);
-        self.qps[post.slot as usize].prefetch_for_posting();
+        if post.ready.joined_channels().is_none() {
+            post.slot = self.qp_for(key, &post.ready, cx);
+            self.qps[post.slot as usize].prefetch_for_posting();
+        }
         true
     }
 
     #[inline]
-    pub fn post(&mut self, Post { ready, at: now, slot: id, .. }: Post, cx: &Context<'_>) {
+    pub fn post(&mut self, post: Post, cx: &Context<'_>) {
+        match post.ready.joined_channels() {
+            Some(channels) => self.post_joined(post, channels, cx),
+            None => self.post_to_qp(post, None, cx),
+        }
+    }
+
+    #[inline]
+    fn post_to_qp(&mut self, post: Post, join: Option<JoinId>, cx: &Context<'_>) {
+        let Post { ready, at: now, slot: id, .. } = post;
         let qp = &mut self.qps[id as usize];
         if qp.epoch != cx.net.epoch {
             qp.follow_routes(cx);
@@ -144,7 +178,7 @@ impl Nic {
             && !ready.message.id.is_clear_to_send()
             && launch_of(&cx.net.fabric.loads, ready.message.id).is_none();
         let had_more = qp.next_to_send().is_some();
-        qp.post(ready, now, cx);
+        qp.post(ready, join, now, cx);
         if cx.net.fabric.needs.telemetry && (self.has_timed_messages || self.lag > 0) {
             self.share_lag(id, had_more, cx);
         }
@@ -217,11 +251,7 @@ impl Nic {
             *closed = qp;
             return;
         }
-        // QPs take most of a run's memory, so their list grows in small steps.
-        if self.qps.len() == self.qps.capacity() {
-            self.qps.reserve_exact(self.qps.len() / 4 + 2);
-        }
-        self.qps.push(qp);
+        append(qp, &mut self.qps);
     }
 
     /// Moves the active QPs to the routes that hold after a fault has begun or ended.
@@ -289,6 +319,14 @@ impl Nic {
             self.wake(id, cx);
         }
     }
+}
+
+/// QPs take most of a run's memory, so their list grows in small steps.
+fn append(qp: Qp, qps: &mut Vec<Qp>) {
+    if qps.len() == qps.capacity() {
+        qps.reserve_exact(qps.len() / 4 + 2);
+    }
+    qps.push(qp);
 }
 
 /// Returns a message's destination, priority and channel as one number.

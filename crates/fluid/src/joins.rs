@@ -1,0 +1,115 @@
+//! The joined units that a NIC has under way. Each is sent as one *piece* on every QP of its [spread](crate::spread), and
+//! is delivered and acknowledged with the last of them.
+
+use fabric_model::workload::ReadyMessage;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::clock::Picos;
+use crate::context::Delivery;
+
+/// What a [`Delivery`] of a joined unit has in place of a QP.
+pub(crate) const ALL_QPS: u32 = u32::MAX - 1;
+
+/// The index of a [`Join`], plus one.
+pub(crate) type JoinId = std::num::NonZeroU32;
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Joins {
+    all: Vec<Option<Join>>,
+    free: Vec<JoinId>,
+    /// How many there have been.
+    count: u64,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Join {
+    pub unit: ReadyMessage,
+    pub posted_at: Picos,
+    /// The index of its spread.
+    pub spread: u32,
+    /// How many joined units its NIC had before it.
+    pub sequence: u64,
+    pub pieces: SmallVec<[Piece; 2]>,
+    /// How many pieces have yet to arrive, and to end.
+    pub undelivered: u32,
+    unended: u32,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    /// The index of its carrier in the spread, and that QP's slot.
+    pub carrier: u32,
+    pub slot: u32,
+    pub slices: u32,
+    pub bytes: u64,
+    /// When it arrives, and when its last ACK has. Each is [`NEVER`](crate::clock::NEVER) until it is known, and if the piece fails.
+    pub delivered_at: Picos,
+    pub acked_at: Picos,
+}
+
+impl Joins {
+    pub fn add(
+        &mut self,
+        (unit, posted_at): (ReadyMessage, Picos),
+        spread: u32,
+        pieces: SmallVec<[Piece; 2]>,
+    ) -> JoinId {
+        let id = self.free.pop().unwrap_or_else(|| {
+            self.all.push(None);
+            JoinId::new(self.all.len() as u32).expect("the list is not empty")
+        });
+        let (count, sequence) = (pieces.len() as u32, self.count);
+        self.count += 1;
+        *self.place(id) = Some(Join {
+            unit,
+            posted_at,
+            spread,
+            sequence,
+            pieces,
+            undelivered: count,
+            unended: count,
+        });
+        id
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (JoinId, &Join)> {
+        let ids = (1..).filter_map(JoinId::new);
+        ids.zip(&self.all).filter_map(|(id, join)| Some((id, join.as_ref()?)))
+    }
+
+    fn place(&mut self, id: JoinId) -> &mut Option<Join> {
+        &mut self.all[id.get() as usize - 1]
+    }
+
+    /// Turns the `delivery` of a piece on the QP in this `slot` into that of its unit, if it is the last.
+    pub fn deliver(&mut self, id: JoinId, slot: u32, delivery: Delivery) -> Option<Delivery> {
+        let join = self.place(id).as_mut().expect("a piece has its unit");
+        join.piece_on(slot).delivered_at = delivery.at;
+        join.undelivered -= 1;
+        (join.undelivered == 0).then(|| Delivery {
+            at: join.pieces.iter().map(|it| it.delivered_at).fold(0, Picos::max),
+            qp: ALL_QPS,
+            sequence: join.sequence,
+            ready: join.unit.clone(),
+            ..delivery
+        })
+    }
+
+    /// Notes that the piece on the QP in this `slot` has ended, and returns the unit if it was the last.
+    pub fn end(&mut self, id: JoinId, slot: u32, acked_at: Picos) -> Option<Join> {
+        let join = self.place(id).take_if(|join| {
+            join.piece_on(slot).acked_at = acked_at;
+            join.unended -= 1;
+            join.unended == 0
+        })?;
+        self.free.push(id);
+        Some(join)
+    }
+}
+
+impl Join {
+    fn piece_on(&mut self, slot: u32) -> &mut Piece {
+        self.pieces.iter_mut().find(|it| it.slot == slot).expect("the QP has a piece")
+    }
+}
