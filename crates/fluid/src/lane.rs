@@ -23,6 +23,11 @@ const CONGESTED: Turns = Turns { senders: 2, stride: 16 };
 /// The same under a scheme that reads telemetry, which shows it every burst; see journal/966.
 const WITH_TELEMETRY: Turns = Turns { senders: 8, stride: 8 };
 
+/// The same while a lane has pieces of joined units. The NICs of an all-to-all keep every link nearly full, so larger bursts
+/// would make queues that packets lack; see journal/1200.
+const CONGESTED_PIECES: Turns = Turns { senders: 4, stride: 16 };
+const PIECES_WITH_TELEMETRY: Turns = Turns { senders: 16, stride: 8 };
+
 /// For how many steps a lane counts as congested once one of its QPs has met a queue.
 const CONGESTED_STEPS: u64 = 64;
 
@@ -59,6 +64,8 @@ pub(crate) struct Lane {
     congested_at: Picos,
     /// Whether it may have turns and rounds. With a dilated ring it always may; see journal/601.
     has_shortcuts: bool,
+    /// Whether it has had a piece of a joined unit since it was last empty.
+    has_pieces: bool,
     rounds: Rounds,
     /// The end of the round that the current step has planned, or 0.
     planned_until: Picos,
@@ -89,6 +96,7 @@ impl Lane {
             wakes_at: NEVER,
             congested_at: 0,
             has_shortcuts: false,
+            has_pieces: false,
             rounds: Rounds::default(),
             planned_until: 0,
             entries: Vec::new(),
@@ -102,8 +110,10 @@ impl Lane {
             self.congested_at > 0 && span.from < self.congested_at + CONGESTED_STEPS * cx.net.step;
         let Turns { senders, stride } = match is_congested {
             _ if span.until > cx.step.until || !self.has_shortcuts => return EVERY_STEP,
+            _ if cx.net.fabric.needs.telemetry && self.has_pieces => PIECES_WITH_TELEMETRY,
             _ if cx.net.fabric.needs.telemetry => WITH_TELEMETRY,
             false => CLEAR,
+            true if self.has_pieces => CONGESTED_PIECES,
             true => CONGESTED,
         };
         let stride = stride.min(cx.net.max_stride);
@@ -248,6 +258,8 @@ impl Lane {
         self.has_shortcuts = self.has_shortcuts
             || cx.net.has_shortcuts
             || qp.messages.back().is_some_and(|it| it.ready.extra_latencies().is_some());
+        self.has_pieces = (self.has_pieces && !self.is_empty())
+            || qp.messages.back().is_some_and(|it| it.join.is_some());
         qp.date_back(self.sent_until, cx);
         self.rounds.on_wake(qp, self.sent_until, cx.step.from);
         let bytes = qp.next_to_send().map_or(0, |it| it.1) as i64 as f64;

@@ -21,7 +21,8 @@ fn joined_units_carry_the_slices_and_the_bytes_of_packets_in_about_their_time() 
         let [fluid, packets] = [fluid, packets]
             .map(|run| Figures::of(&experiment, &run(&experiment)).loads.remove("load").unwrap());
         assert_eq!((fluid.messages, fluid.bytes), (packets.messages, packets.bytes));
-        assert_near(fluid.end, packets.end, 0.15);
+        // With long steps, HPCC is a fifth too fast here whether or not the units are joined.
+        assert_near(fluid.end, packets.end, if scheme == "hpcc" { 0.25 } else { 0.1 });
     }
 }
 

@@ -156,10 +156,13 @@ impl Schedule {
             schedule.covered_round_trip =
                 covered.filter(|_| nccl.qps(&settings.nic, ports) == stripes);
             let messages = call.bytes.0 / schedule.chunk.0.max(1) * u64::from(schedule.stripes);
+            let per_channel = schedule.share(direct::bytes_per_peer(call, communicator.ranks()), 0);
             let can_join = call.operation == Operation::AllToAll
                 && !schedule.may_crowd_receiver
                 && schedule.max_legs <= 2
-                && messages <= MAX_SLICES;
+                && messages <= MAX_SLICES
+                // A send that fits into its window ends before the QPs of its channels have become alike.
+                && per_channel > schedule.chunk * u64::from(schedule.window);
             schedule.joined_round_trip = covered.filter(|_| can_join);
         } else if algorithm == Algorithm::Tree || call.operation.has_root() {
             schedule.chunk = match (call.chunk, algorithm) {
