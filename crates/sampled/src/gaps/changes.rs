@@ -45,7 +45,7 @@ pub(super) fn cuts_links(fault: &Fault) -> bool {
     match fault.kind {
         FaultKind::LinkDown { peer: _, port: _ } | FaultKind::Crash | FaultKind::Isolate => true,
         FaultKind::SlowLink { peer: _, port: _, rate: _ } => false,
-        // The fluid model refuses these.
+        // The fluid model refuses the first two.
         FaultKind::Freeze
         | FaultKind::PauseStorm
         | FaultKind::BitErrors { peer: _, port: _, ber: _ } => false,
