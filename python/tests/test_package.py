@@ -526,3 +526,37 @@ def test_a_forked_process_can_call_and_leaves_its_parents_results():
 
 def test_a_folders_name_need_not_be_utf_8():
     assert len(fb.run(INCAST, out=os.fsdecode(b"\xff")).table("ports")) > 0
+
+
+def test_compare_takes_results_folders_and_scenarios(tmp_path: Path) -> None:
+    before = fb.run(INCAST, seeds=3, out=tmp_path / "before")
+    faster = INCAST | {"topology": {"kind": "star", "hosts": 9, "rate": "400Gbps"}}
+    differences = fb.compare(before, faster, out=tmp_path / "compared")
+    assert "topology.rate" in set(differences.settings["key"])
+    reads = differences.metrics.query("metric == 'read_p99'")
+    assert list(reads["evidence"]) == ["beyond_noise"] * 2
+    assert (reads["after"] < reads["before"]).all()
+    assert (reads["change_high"] < 0).all()
+    assert fb.compare(tmp_path / "before", str(tmp_path / "compared/after")).data == differences.data
+    assert "better, beyond noise" in str(differences)
+    assert differences.html() == (tmp_path / "compared/compare.html").read_text()
+    with pytest.raises(fb.InputError, match="`seeds` has nothing to change"):
+        fb.compare(before, before, seeds=3)
+    with pytest.raises(fb.InputError, match="nowhere"):
+        fb.compare(before, "nowhere")
+
+
+def test_so_far_shows_a_run_only_while_it_is_alive(tmp_path: Path) -> None:
+    (tmp_path / "s.toml").write_text(tomli_w.dumps(INCAST | {"requirements": {"read_max": "under 1us"}}))
+    sets = ["--set", "reads.0.count=1000000", "--set", "reads.0.within=500s"]
+    with subprocess.Popen([COMMAND, "run", "s.toml", "--scheme", "hpcc", *sets, "--out", "o"], cwd=tmp_path) as run:
+        try:
+            while not ((runs := fb.so_far(tmp_path)) and runs[0].certain_misses):
+                assert run.poll() is None
+                time.sleep(0.1)
+        finally:
+            run.kill()
+    assert (runs[0].scheme, runs[0].certain_misses[0].key) == ("hpcc", "read_max")
+    assert runs[0].loads[0].acked_bytes > 0
+    assert "is under way" in str(runs[0])
+    assert fb.so_far(tmp_path) == []

@@ -35,6 +35,21 @@ fn the_runs_of_each_release_are_checked_explained_and_judged_by_their_latest_req
 }
 
 #[test]
+fn the_runs_of_each_release_are_compared_with_their_repetition_by_this_one() {
+    for commit in COMMITS {
+        let test_dir = unpacked(commit);
+        let compared = test_dir.call("compare o o/hpcc/seed-1/scenario.toml --out c").exits(0);
+        compared.prints("No setting").prints("Every figure is the same").prints("Different builds");
+    }
+    let test_dir = unpacked("8e71031c");
+    test_dir
+        .call("compare fluid sampled")
+        .exits(0)
+        .prints("engine: fluid → sampled")
+        .prints("intervals overlap");
+}
+
+#[test]
 fn stored_estimates_are_checked_explained_and_judged() {
     let test_dir = unpacked("8e71031c");
     for engine in ["fluid", "sampled"] {

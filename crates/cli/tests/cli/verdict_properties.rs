@@ -9,7 +9,7 @@ use crate::harness::{TestDir, report};
 use crate::random_scenario::seeds;
 use crate::side_by_side::check_seeds;
 
-const SCHEMES: [&str; 7] = ["dcqcn", "pfc-only", "timely", "dctcp", "swift", "credit", "hpcc"];
+pub const SCHEMES: [&str; 7] = ["dcqcn", "pfc-only", "timely", "dctcp", "swift", "credit", "hpcc"];
 
 /// No run meets these, so that each of them gets its bound. The second field says whether a lower
 /// figure is better.
@@ -28,7 +28,7 @@ const REQUIREMENTS: [(&str, bool, &str); 12] = [
     ("throughput", false, "100000Gbps"),
 ];
 
-fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
+pub fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
     choices[rng.usize(..choices.len())]
 }
 
@@ -138,21 +138,27 @@ fn draw(rng: &mut Rng) -> String {
 }
 
 /// JSON has an infinite figure as a string.
-fn figure(value: &Value) -> Option<f64> {
+pub fn figure(value: &Value) -> Option<f64> {
     value.as_f64().or_else(|| value.as_str()?.parse().ok())
 }
 
-/// Returns how many bounds it has checked.
-fn check(seed: u64) -> usize {
-    let mut rng = Rng::with_seed(seed);
-    let scenario = draw(&mut rng);
-    let context = format!("VERDICT_SEEDS={seed}..{}\n{scenario}", seed + 1);
+/// Draws a `scenario.toml` and its flow file into a new folder. Returns that, and the scenario.
+pub fn drawn(rng: &mut Rng) -> (TestDir, String) {
+    let scenario = draw(rng);
     let test_dir = TestDir::with_scenario(&scenario);
     let flow = |src| format!("{src},15,{},{}\n", rng.u32(1..500_000), rng.u32(..100_000));
     test_dir.write(
         "flows.csv",
         format!("src,dst,bytes,start_ns\n{}", String::from_iter((0..6).map(flow))),
     );
+    (test_dir, scenario)
+}
+
+/// Returns how many bounds it has checked.
+fn check(seed: u64) -> usize {
+    let mut rng = Rng::with_seed(seed);
+    let (test_dir, scenario) = drawn(&mut rng);
+    let context = format!("VERDICT_SEEDS={seed}..{}\n{scenario}", seed + 1);
     let mut schemes = SCHEMES;
     rng.shuffle(&mut schemes);
     let flags = format!("--scheme {} --seed {} --threads 1", schemes[..3].join(","), seed + 1);

@@ -31,7 +31,7 @@ const MIN_REST_FACTOR: u32 = 500;
 const MAX_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Follows the records of one run.
-pub(crate) struct Tracker {
+pub struct Tracker {
     /// The state before any record.
     initial: State,
     state: Mutex<State>,
@@ -74,7 +74,7 @@ impl Tracker {
     }
 
     /// Fills in all of `so_far` that the records show.
-    fn fill(&self, so_far: &mut SoFar) {
+    pub fn fill(&self, so_far: &mut SoFar) {
         let State { counts, watch } = &*self.state();
         let with_bytes =
             |(row, &acked_bytes): (&LoadSoFar, _)| LoadSoFar { acked_bytes, ..row.clone() };

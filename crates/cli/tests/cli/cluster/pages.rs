@@ -51,6 +51,19 @@ fn a_clusters_server_shows_its_workers_saved_runs_and_reports_to_those_with_its_
 }
 
 #[test]
+fn a_clusters_page_shows_what_a_run_has_done_so_far() {
+    let cluster = Cluster::with_workers(1);
+    cluster.test_dir.write("scenario.toml", crate::so_far::with_an_early_miss());
+    let file = ClusterFile::read(&cluster.test_dir.path("c/cluster.toml")).unwrap();
+    let _endless = cluster.start("run scenario.toml --scheme dcqcn --out out");
+    let browser = Site::at(&file.servers[2], &file.token).open_in_browser();
+    follow(&browser, "nav a[href='/runs']");
+    wait_for_text(&browser, "#runs", "certain to miss 1");
+    follow(&browser, "#runs a");
+    wait_for_text(&browser, "#so-far", "slowest read under 20 µs (it will be ");
+}
+
+#[test]
 fn an_uploaded_file_is_never_served_as_a_page_or_to_a_browsers_sign_in() {
     let cluster = Cluster::with_workers(0);
     let file = ClusterFile::read(&cluster.test_dir.path("c/cluster.toml")).unwrap();
