@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use fabric_model::record::Record;
 use fabric_model::units::{Bytes, Time};
-use fabric_model::{Census, Experiment, ProgressCounters};
+use fabric_model::{Experiment, ProgressCounters};
 use fabric_records::Summary;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
@@ -39,6 +39,9 @@ pub trait NetworkModel {
 
     /// Returns how far the load has got.
     fn progress(&self) -> ProgressCounters;
+
+    /// Returns the share of the simulation's time that is behind it, from 0 to 1.
+    fn share_done(&self) -> f64;
 
     /// Returns all its state, for a checkpoint.
     fn save(&self) -> Vec<u8>;
@@ -172,7 +175,6 @@ impl ModelRun<'_> {
         model: &mut dyn NetworkModel,
         batcher: &mut RecordBatcher<'_>,
     ) -> Result<bool, Error> {
-        let all_work = Census::work_of(self.experiment).max(1.0);
         let (mut next_report, mut saved_at) = (Instant::now(), Instant::now());
         loop {
             let mut records = Vec::new();
@@ -187,7 +189,7 @@ impl ModelRun<'_> {
                 return Ok(true);
             }
             if next_report <= Instant::now() {
-                (self.control.on_progress)((model.progress().work.as_f64() / all_work).min(1.0));
+                (self.control.on_progress)(model.share_done());
                 next_report = Instant::now() + PROGRESS_INTERVAL;
             }
             let should_stop = self.control.should_stop.load(Ordering::Relaxed);

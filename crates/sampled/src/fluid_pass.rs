@@ -1,7 +1,5 @@
 //! The fluid model's pass over a whole run, in the form in which the engine records it.
 
-use std::cell::Cell;
-use std::rc::Rc;
 use std::time::Instant;
 
 use fabric_engine::NetworkModel;
@@ -15,6 +13,7 @@ use fabric_records::{LoadKind, Summary};
 use crate::Error;
 use crate::budget::Budget;
 use crate::early::EarlyWindows;
+use crate::effort::PassEffort;
 use crate::gaps::{Exposure, ExposureMeter, Usage};
 use crate::restart_points::RestartPoints;
 use crate::sample::{Sample, Window};
@@ -113,8 +112,7 @@ pub(crate) struct FluidPass<'scope, 'a> {
     pub notes: Option<Notes>,
     pub waits: Option<Waits>,
     pub exposure: Option<ExposureMeter<'a>>,
-    /// The share of the network's traffic that is behind it, which only a sampled run knows.
-    pub traffic_done: Rc<Cell<Option<f64>>>,
+    pub effort: PassEffort,
     /// It has the run's cores, and leaves some to the pass.
     pub sampler: Sampler<'scope, 'a>,
 }
@@ -125,6 +123,7 @@ type Saved<'a> = (
     Vec<Sample>,
     Option<Waits>,
     Option<Exposure>,
+    f64,
     &'a [u8],
 );
 
@@ -149,12 +148,13 @@ impl<'scope, 'a> FluidPass<'scope, 'a> {
             fluid: Some(fluid),
             usage: None,
             notes,
-            traffic_done: Rc::default(),
+            effort: PassEffort::of(experiment),
             sampler,
         })
     }
 
     fn note(&mut self, records: &[Record]) {
+        self.effort.add_records(records);
         if let Some(notes) = &mut self.notes {
             notes.survey.add_records(records, self.loads, &self.experiment.fabric.topology);
         }
@@ -200,7 +200,6 @@ impl NetworkModel for FluidPass<'_, '_> {
         let signals = fluid.advance(until, threads, records);
         restart_points.work_since += began.elapsed().as_secs_f64() * threads as f64;
         survey.add_slot(Span { from, until: fluid.now() }, signals);
-        self.traffic_done.set(Some((survey.transmissions() / budget.transmissions).min(1.0)));
         notes.start_early_windows(fluid.now(), &mut self.sampler);
         self.note(records);
         !self.fluid().is_idle()
@@ -214,6 +213,10 @@ impl NetworkModel for FluidPass<'_, '_> {
         self.fluid().progress()
     }
 
+    fn share_done(&self) -> f64 {
+        self.effort.share_done(self.progress())
+    }
+
     fn save(&self) -> Vec<u8> {
         let noted = self.notes.as_ref().map(|notes| {
             let Notes { restart_points: points, survey, early, budget, .. } = notes;
@@ -225,6 +228,7 @@ impl NetworkModel for FluidPass<'_, '_> {
             &self.sampler.samples,
             &self.waits,
             self.exposure.as_ref().map(|it| &it.exposure),
+            self.effort.of_collectives,
             serde_bytes::Bytes::new(&state),
         ))
         .expect("a state is plain data")
@@ -238,7 +242,8 @@ impl NetworkModel for FluidPass<'_, '_> {
     }
 
     fn restore(&mut self, saved: &[u8]) -> bool {
-        let Ok((noted, samples, waits, exposure, state)) = postcard::from_bytes::<Saved<'_>>(saved)
+        let Ok((noted, samples, waits, exposure, effort, state)) =
+            postcard::from_bytes::<Saved<'_>>(saved)
         else {
             return false;
         };
@@ -248,6 +253,7 @@ impl NetworkModel for FluidPass<'_, '_> {
         if let Some((meter, exposure)) = self.exposure.as_mut().zip(exposure) {
             meter.exposure = exposure;
         }
+        self.effort.of_collectives = effort;
         self.sampler.restore(samples);
         if let Some((notes, (restart_points, survey, early))) = self.notes.as_mut().zip(noted) {
             notes.restart_points = restart_points;

@@ -23,6 +23,7 @@ mod choice;
 mod combine;
 mod cores;
 mod early;
+mod effort;
 mod error;
 mod fluid_pass;
 mod gaps;

@@ -32,10 +32,6 @@ const MIN_LATE_SHARE: f64 = 0.3;
 /// Requirements that are unsure get so much more, as a share of the first budget.
 const SHARE_FOR_UNSURE: f64 = 0.5;
 
-/// The share of a fluid pass's time that goes by the network's traffic. The rest goes by all the payload, most of
-/// which may stay in scale-up domains.
-const WEIGHT_OF_NETWORK: f64 = 0.7;
-
 /// More windows than this are rarely under way at once.
 const MAX_USEFUL_THREADS: usize = 256;
 
@@ -129,12 +125,10 @@ impl Simulation<'_> {
 
     fn record(&self, mut pass: FluidPass<'_, '_>, mut output: RunOutput) -> Result<Summary, Error> {
         let (started, Self { experiment, checkpoints, .. }) = (Instant::now(), self);
-        let share = pass.notes.as_ref().map_or(1.0, |notes| stages(notes.budget)[0]);
-        let traffic_done = pass.traffic_done.clone();
-        let on_progress = &|payload: f64| {
-            let lead = traffic_done.get().map_or(0.0, |traffic| traffic - payload);
-            (self.control.on_progress)((payload + lead * WEIGHT_OF_NETWORK) * share);
-        };
+        let cores = pass.sampler.cores.all;
+        let stages =
+            pass.notes.as_ref().map_or([1.0; 2], |it| pass.effort.stages(it.budget, cores));
+        let on_progress = &|share: f64| (self.control.on_progress)(share * stages[0]);
         let control = &RunControl { on_progress, ..*self.control };
         let solos = pass.notes.as_ref().map_or(Vec::new(), |notes| {
             let solos = solo::choose(experiment, &notes.required_tags, notes.budget);
@@ -169,7 +163,7 @@ impl Simulation<'_> {
                     summary = with_windows(
                         summary,
                         initial,
-                        self.sample(run, (notes, evidence), &solos, sampler),
+                        self.sample(run, (notes, evidence), &solos, sampler, stages),
                     )?;
                 }
                 // Windows do not narrow these, so they are added once all have been chosen.
@@ -191,6 +185,7 @@ impl Simulation<'_> {
         (notes, evidence): (&Notes, Evidence<'_>),
         solos: &[(Window, f64)],
         sampler: &mut Sampler<'_, '_>,
+        [pass, first]: [f64; 2],
     ) -> Result<(Combined, Estimation), Error> {
         let Self { experiment, requirements, control, .. } = *self;
         let Notes { budget, survey, early, .. } = notes;
@@ -216,7 +211,6 @@ impl Simulation<'_> {
         let charged = windows.iter().filter(|it| it.purpose != candidates::OF_A_FAULT);
         let spent: f64 = charged.map(|it| survey.transmissions_in(it.span)).sum();
         let mut chooser = Chooser::new(survey, &experiment.fabric, usual_budget).after(&windows);
-        let [pass, first] = stages(*budget);
         let mut choose = |lists, transmissions: f64| {
             if can_look_back { chooser.choose(lists, transmissions) } else { Vec::new() }
         };
@@ -271,14 +265,6 @@ fn recheck_of_drops(samples: &[Sample], survey: &Survey, budget: Budget) -> Opti
     let span = spans.filter(|&it| survey.transmissions_in(it) <= most).max()?;
     (budget.can_look_back && budget.asked < 1.0 && !dropping().any(Sample::is_exact))
         .then(|| Window { span, purpose: "the drops of other windows".to_owned() })
-}
-
-/// Returns the shares of a sampled run's progress at which its fluid pass ends, and its first round of windows.
-fn stages(budget: Budget) -> [f64; 2] {
-    let pass = if budget.can_look_back { 0.65 } else { 0.95 };
-    let windows = (1.0 - pass) * (budget.asked / budget.default).max(1.0);
-    let pass = pass / (pass + windows);
-    [pass, pass + 0.7 * (1.0 - pass)]
 }
 
 /// Returns the keys of the figures whose intervals hold the limit of one of the `requirements`, and that windows can

@@ -15,6 +15,9 @@ use crate::task::{WindowExecutor, WindowTask};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
+/// A window may take minutes, so the progress is reported this often even if none has ended.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+
 /// So many windows share the cores that the pass leaves, unless each would have less than one. With fewer threads
 /// each, the last would go on long after the pass.
 const WINDOWS_BESIDE_PASS: usize = 4;
@@ -184,10 +187,14 @@ impl<'scope, 'env> Sampler<'scope, 'env> {
     /// Waits until every window has a sample. `control` gets the share of them that has ended.
     pub fn wait(&mut self, control: &RunControl<'_>) -> Result<(), Error> {
         let (all, mut lent, mut saved) = (self.cost_left(), 0, 0);
+        let mut reported_at = Instant::now();
         loop {
             let free = self.poll();
-            if self.samples.len() > saved {
+            if self.samples.len() > saved || reported_at.elapsed() >= PROGRESS_INTERVAL {
                 (control.on_progress)(1.0 - self.cost_left() / all.max(1.0));
+                reported_at = Instant::now();
+            }
+            if self.samples.len() > saved {
                 self.save(false);
                 saved = self.samples.len();
             }

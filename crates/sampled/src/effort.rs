@@ -1,0 +1,116 @@
+//! How much of a fluid or a sampled run's time is behind it. `journal/1241-the-time-left.md` has the traces.
+//!
+//! Effort is counted in what the fluid model takes for one transmission of a data packet. No result depends on it.
+
+use fabric_model::record::{Ending, Event, Record};
+use fabric_model::workload::{LoadKind, Operation, Plan};
+use fabric_model::{Census, Experiment, ProgressCounters};
+
+use crate::budget::Budget;
+
+/// The model steps every QP that has data, and a rank of an all-to-all has data for all its peers at once. So each
+/// packet of an all-to-all takes this much more for each peer.
+const EFFORT_OF_PEER: f64 = 0.6;
+
+/// One rank's part in one collective takes this much, even if it never leaves a scale-up domain.
+const EFFORT_OF_CALL: f64 = 2500.0;
+
+/// Each packet's worth of [`ProgressCounters::work`] takes this much, which is all that a load inside domains may have.
+const EFFORT_OF_WORK: f64 = 0.1;
+
+/// Each unit of a [window's work](Budget::work_of_window) takes this much, with its replay and its warm-up.
+const EFFORT_OF_WINDOW_WORK: f64 = 35.0;
+
+/// The pass gains from a second core at four times this many QPs, and from more by the square root.
+const QUEUE_PAIRS_FOR_ONE_CORE: f64 = 2500.0;
+
+/// The windows for unsure requirements are this share of all, if the run has that second round.
+const SHARE_OF_SECOND_ROUND: f64 = 0.3;
+
+/// The effort of a fluid pass.
+pub(crate) struct PassEffort {
+    /// That of the whole pass.
+    total: f64,
+    /// What each byte of payload takes besides its transmissions, by the id of its tag.
+    per_byte: Vec<f64>,
+    /// The sum of those over the payload that has been acknowledged. A checkpoint has it.
+    pub of_collectives: f64,
+    per_byte_of_work: f64,
+    useful_cores: f64,
+}
+
+impl PassEffort {
+    pub fn of(experiment: &Experiment) -> Self {
+        let (census, packet) =
+            (Census::of(experiment), experiment.fabric.settings.packet.payload.as_f64());
+        // The effort and the payload of each tag.
+        let mut by_tag = vec![(0.0, 0.0); experiment.tags.len()];
+        let mut add = |tag: u32, plan: &Plan, ranks: usize, times: f64| {
+            let peers = if plan.call().operation == Operation::AllToAll { ranks - 1 } else { 0 };
+            let of_peers = plan.volume().network_bytes / packet * peers as f64 * EFFORT_OF_PEER;
+            let (effort, payload) = &mut by_tag[tag as usize];
+            *effort += times * (of_peers + ranks as f64 * EFFORT_OF_CALL);
+            *payload += times * plan.payload();
+        };
+        for load in &experiment.fabric.loads {
+            match &load.kind {
+                LoadKind::Collective(job) => {
+                    let times = f64::from(job.iterations()) / job.plans().len() as f64;
+                    job.plans()
+                        .iter()
+                        .for_each(|plan| add(load.tag.0, plan, load.hosts.len(), times));
+                }
+                LoadKind::Job(job) => {
+                    for call in job.planned_calls() {
+                        let times = f64::from(call.count) * f64::from(job.iterations);
+                        add(
+                            job.tag(load, call.traffic).0,
+                            call.plan,
+                            call.communicator.ranks(),
+                            times,
+                        );
+                    }
+                }
+                LoadKind::Reads(_) | LoadKind::Writes(_) | LoadKind::Background(_) => {}
+            }
+        }
+        let per_byte_of_work = EFFORT_OF_WORK / packet;
+        let of_network =
+            census.link_transmissions - census.ack_transmissions + census.work * per_byte_of_work;
+        Self {
+            total: (of_network + by_tag.iter().map(|it| it.0).sum::<f64>()).max(1.0),
+            per_byte: by_tag.iter().map(|&(effort, payload)| effort / payload.max(1.0)).collect(),
+            of_collectives: 0.0,
+            per_byte_of_work,
+            useful_cores: (census.queue_pairs / QUEUE_PAIRS_FOR_ONE_CORE).sqrt().max(1.0),
+        }
+    }
+
+    pub fn add_records(&mut self, records: &[Record]) {
+        for record in records {
+            let message = match &record.event {
+                Event::Ended { message, ending: Ending::Acked, .. } => message,
+                Event::SlicesEnded(slices) => &slices.first,
+                _ => continue,
+            };
+            self.of_collectives += message.bytes.as_f64() * self.per_byte[message.tag.0 as usize];
+        }
+    }
+
+    /// Returns the share of the pass that is done when the model has made this `progress`.
+    pub fn share_done(&self, progress: ProgressCounters) -> f64 {
+        let of_network =
+            progress.transmissions as f64 + progress.work.as_f64() * self.per_byte_of_work;
+        ((of_network + self.of_collectives) / self.total).min(1.0)
+    }
+
+    /// Returns the shares of a sampled run's time on so many `cores` at which its pass ends, and its first round of windows.
+    pub fn stages(&self, budget: Budget, cores: usize) -> [f64; 2] {
+        let pass = self.total / self.useful_cores.min(cores as f64);
+        let first_round =
+            budget.work_of_window(budget.asked * budget.transmissions) * EFFORT_OF_WINDOW_WORK;
+        let windows = first_round / (1.0 - SHARE_OF_SECOND_ROUND) / cores as f64;
+        let pass = pass / (pass + windows);
+        [pass, 1.0 - SHARE_OF_SECOND_ROUND * (1.0 - pass)]
+    }
+}
