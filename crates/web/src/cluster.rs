@@ -191,7 +191,6 @@ impl Source for Cluster {
             entry: self.entries(std::slice::from_ref(&record))?.remove(0),
             has_report: has_tables(&record),
             sweep: None,
-            settings: None,
             result: record.result.map(|it| it.measured),
             attempts: record.attempts,
             warning,

@@ -26,7 +26,7 @@ const REPORT_POLICY: &str = "sandbox allow-scripts allow-downloads; default-src 
     script-src 'unsafe-inline'; style-src 'unsafe-inline'; img-src data: blob:; \
     form-action 'none'; frame-ancestors 'none'";
 
-/// The most runs that may be picked to compare. Each is measured and checked when they are.
+/// The most runs that may be picked to compare. Each may have to be measured when they are.
 const MAX_PICKED: usize = PAGE;
 
 /// How long the list of sweeps may spend on getting their verdicts.
@@ -124,7 +124,7 @@ async fn compare(State(site): State<Arc<Site>>, Parsed(pairs): Parsed<Pairs>) ->
     let turn = site.report_maker.clone().acquire_owned().await;
     let made = site.ask(move |source| {
         let _turn = turn;
-        picked_runs(&pairs)?.iter().map(|id| source.run(id)).collect::<Result<Vec<_>>>()
+        picked_runs(&pairs)?.iter().map(|id| source.picked_run(id)).collect::<Result<Vec<_>>>()
     });
     match made.await {
         Ok(runs) => site.frame(Tab::Runs, &pages::comparison(&runs)).into_response(),

@@ -7,9 +7,9 @@ use fabric_cluster::api::{ClusterStatus, has_word};
 use fabric_cluster::{Attempt, State};
 use fabric_measure::{Requirement, comparable_groups};
 use fabric_records::{Run, SoFar, Summary};
-use fabric_scenario::RunSettings;
 use fabric_study::MeasuredRun;
 use fabric_verdict::Comparison;
+use fabric_verdict::before_after::ComparedRun;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,10 @@ pub trait Source: Send + Sync + 'static {
     fn runs(&self, query: &Query) -> Result<Page<RunEntry>>;
     /// All about one run.
     fn run(&self, id: &str) -> Result<RunDetails>;
+    /// What is needed to compare one run with others.
+    fn picked_run(&self, id: &str) -> Result<PickedRun> {
+        self.run(id).map(PickedRun::from)
+    }
     /// The report on these runs, as HTML.
     fn runs_report(&self, ids: &[String]) -> Result<String>;
     /// Every sweep, in no order.
@@ -181,14 +185,33 @@ pub struct RunDetails {
     pub entry: RunEntry,
     /// Absent unless it has a result.
     pub result: Option<MeasuredRun>,
-    /// What it was given, if its folder is at hand.
-    pub settings: Option<RunSettings>,
     /// Whether its tables are there to make a report from.
     pub has_report: bool,
     /// The id of the one sweep or comparison that it belongs to, if it has such a one.
     pub sweep: Option<String>,
     pub attempts: Vec<Attempt>,
     pub warning: Option<String>,
+}
+
+/// A run that a reader has ticked.
+pub struct PickedRun {
+    pub entry: RunEntry,
+    /// Absent unless it has a result.
+    pub compared: Option<ComparedRun>,
+    pub has_report: bool,
+    pub warning: Option<String>,
+}
+
+impl From<RunDetails> for PickedRun {
+    fn from(RunDetails { entry, result, has_report, warning, .. }: RunDetails) -> Self {
+        let compared = result.map(|it| ComparedRun {
+            figures: it.figures(),
+            summary: it.summary,
+            settings: None,
+            requirements: it.requirements,
+        });
+        Self { entry, compared, has_report, warning }
+    }
 }
 
 /// Runs that were asked for together, by `run` or by `sweep`.

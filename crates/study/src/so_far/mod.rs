@@ -188,6 +188,7 @@ impl<'a> Publisher<'a> {
         let left = self.latest.borrow_mut().pace.time_left(now, share);
         if now >= self.latest.borrow().due {
             self.publish(share, left);
+            (self.follower)(&self.latest.borrow().so_far);
         }
         share
     }
@@ -205,6 +206,5 @@ impl<'a> Publisher<'a> {
         // The figures are due again even if this thread was kept waiting for a while.
         let rest = (began.elapsed() * MIN_REST_FACTOR).clamp(INTERVAL, MAX_INTERVAL);
         *due = self.began.elapsed() + rest;
-        (self.follower)(so_far);
     }
 }

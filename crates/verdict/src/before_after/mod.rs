@@ -7,12 +7,12 @@ mod words;
 use fabric_measure::phrases::listed;
 use fabric_measure::{Metrics, Provenances, Requirement, RequirementStatus};
 use fabric_records::Summary;
-use fabric_scenario::{Difference, RunSettings};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::{Assessment, Termination, requirement_title};
 pub use change::{Change, Direction, Evidence, TypicalFigure};
+pub use fabric_scenario::{Difference, RunSettings};
 pub use pairing::Seeds;
 
 /// The figures of one run.

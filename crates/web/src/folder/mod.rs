@@ -14,14 +14,15 @@ use std::time::Duration;
 use fabric_cluster::api::ClusterStatus;
 use fabric_records::{Run, ensure_plain_folder, open_plain, read_plain};
 use fabric_report::{best_run_of_page, headline_of_page};
-use fabric_study::MeasuredRun;
+use fabric_study::{MeasuredRun, compared_runs};
+use fabric_verdict::Scope;
 use maud::{PreEscaped, html};
 
 use crate::highlights::Highlights;
 use crate::pages::address;
 use crate::source::{
-    Error, Headline, PAGE, Page, Query, Result, RunDetails, RunEntry, Source, StateCounts,
-    SweepEntry, report_on,
+    Error, Headline, PAGE, Page, PickedRun, Query, Result, RunDetails, RunEntry, Source,
+    StateCounts, SweepEntry, report_on,
 };
 use index::{Index, IndexedRun, REPORT, changed, run_folder};
 use measurer::Measurer;
@@ -145,11 +146,26 @@ impl Source for Folder {
         let warning = measured.as_ref().and_then(|it| it.as_ref().err()).map(Error::to_string);
         let result = measured.and_then(Result::ok);
         let has_report = result.is_some() && run_folder(&run.file).is_some();
-        let opened = run_folder(&run.file).filter(|_| has_report).and_then(|dir| open(dir).ok());
-        let settings = opened.and_then(|it| fabric_measure::settings_of(&it).ok().flatten());
         let sweep = run.sweep.clone();
         let entry = marked(result.as_ref().map(Highlights::of), run, &self.latest().index);
-        Ok(RunDetails { entry, result, settings, has_report, sweep, attempts: Vec::new(), warning })
+        Ok(RunDetails { entry, result, has_report, sweep, attempts: Vec::new(), warning })
+    }
+
+    /// Stored figures spare measuring the run, which takes minutes for a large one.
+    fn picked_run(&self, id: &str) -> Result<PickedRun> {
+        let run = self.find(id)?;
+        let Some(dir) = run.entry.durability.and(run_folder(&run.file)) else {
+            return self.run(id).map(PickedRun::from);
+        };
+        let read = open(dir).and_then(|it| compared_runs(&[it]).map_err(Error::unavailable));
+        let warning = read.as_ref().err().map(Error::to_string);
+        let mut compared = read.ok().and_then(|mut runs| runs.pop());
+        let index = self.latest().index.clone();
+        if let Some((compared, (scope, _))) = compared.as_mut().zip(judged(&run, &index)) {
+            compared.requirements.clone_from(&scope.requirements);
+        }
+        let entry = marked(self.measurer.highlights(&run), run, &index);
+        Ok(PickedRun { entry, has_report: compared.is_some(), compared, warning })
     }
 
     fn runs_report(&self, ids: &[String]) -> Result<String> {
@@ -246,13 +262,16 @@ fn verdict_of<'a>(index: &'a Index, sweep: &str) -> Option<&'a StoredVerdict> {
     index.sweeps.get(sweep)?.verdict.as_ref()
 }
 
+/// The scope of the current verdict on the comparison of a `run`, and the run's folder within that comparison.
+fn judged<'a>(run: &'a IndexedRun, index: &'a Index) -> Option<(&'a Scope, &'a str)> {
+    let sweep = run.sweep.as_deref()?;
+    let scope = verdict_of(index, sweep)?.current_scope()?;
+    Some((scope, run.entry.id.strip_prefix(&prefix_of(sweep))?))
+}
+
 /// A run's entry with its `highlights`, marked as the verdict of its comparison has it, if that is current.
 fn marked(highlights: Option<Highlights>, run: IndexedRun, index: &Index) -> RunEntry {
-    let judged = run.sweep.as_deref().and_then(|sweep| {
-        let scope = verdict_of(index, sweep)?.current_scope()?;
-        Some((scope, run.entry.id.strip_prefix(&prefix_of(sweep))?))
-    });
-    let highlights = highlights.map(|own| match judged {
+    let highlights = highlights.map(|own| match judged(&run, index) {
         Some((scope, dir)) => own.judged_by(scope, dir),
         None => own,
     });

@@ -1,14 +1,14 @@
 //! Runs that a reader has picked, as `compare` shows them.
 
 use fabric_report::differences_markup;
-use fabric_verdict::before_after::{ComparedRun, Differences, Incomparable, Side};
+use fabric_verdict::before_after::{Differences, Incomparable, RunSettings, Side};
 use maud::html;
 
 use super::runs::{name, outcome, state};
 use super::{Content, limits, run_address};
-use crate::source::{RunDetails, RunEntry};
+use crate::source::{PickedRun, RunEntry};
 
-pub fn comparison(runs: &[RunDetails]) -> Content {
+pub fn comparison(runs: &[PickedRun]) -> Content {
     let groups = groups(runs);
     let sides = Vec::from_iter(groups.iter().map(|it| side(it)));
     let reversed = groups.iter().rev().flatten().copied();
@@ -22,7 +22,7 @@ pub fn comparison(runs: &[RunDetails]) -> Content {
         }
         div #comparison {
             div.scrolls { table #picks {
-                thead { tr { td {} @for RunDetails { entry, .. } in runs {
+                thead { tr { td {} @for PickedRun { entry, .. } in runs {
                     th scope="col" {
                         a href=(run_address("/run", &entry.id)) { (entry.scheme) ", seed " (entry.seed) }
                         div { (name(entry)) } div { (entry.varied) } div { (entry.origin) }
@@ -51,19 +51,19 @@ pub fn comparison(runs: &[RunDetails]) -> Content {
     Content { title: "Before and after".into(), body }
 }
 
-fn picks<'a>(runs: impl Iterator<Item = &'a RunDetails>) -> String {
+fn picks<'a>(runs: impl Iterator<Item = &'a PickedRun>) -> String {
     let picks = Vec::from_iter(runs.map(|run| ("run", &run.entry.id)));
     serde_urlencoded::to_string(picks).expect("an id is plain text")
 }
 
 /// Joins the `runs` that differ only in their seeds. If all do, the reader must mean to compare those seeds.
-fn groups(runs: &[RunDetails]) -> Vec<Vec<&RunDetails>> {
-    let mut groups = Vec::<Vec<&RunDetails>>::new();
+fn groups(runs: &[PickedRun]) -> Vec<Vec<&PickedRun>> {
+    let mut groups = Vec::<Vec<&PickedRun>>::new();
     for run in runs {
-        let is_other_seed = |other: &&RunDetails| {
+        let is_other_seed = |other: &&PickedRun| {
             other.entry.seed != run.entry.seed
                 && label(&other.entry) == label(&run.entry)
-                && other.settings == run.settings
+                && settings(other) == settings(run)
         };
         match groups.iter_mut().find(|group| group.iter().all(is_other_seed)) {
             Some(group) => group.push(run),
@@ -73,21 +73,17 @@ fn groups(runs: &[RunDetails]) -> Vec<Vec<&RunDetails>> {
     if groups.len() == 1 { runs.iter().map(|run| vec![run]).collect() } else { groups }
 }
 
+fn settings(run: &PickedRun) -> Option<&RunSettings> {
+    run.compared.as_ref()?.settings.as_ref()
+}
+
 fn label(run: &RunEntry) -> String {
     let varied =
         if run.varied.is_empty() { String::new() } else { format!(" with {}", run.varied) };
     format!("{} on {}{varied}, from {}", run.scheme, name(run), run.origin)
 }
 
-fn side(group: &[&RunDetails]) -> Side {
-    let compared = |run: &&RunDetails| {
-        let result = run.result.as_ref()?;
-        Some(ComparedRun {
-            summary: result.summary.clone(),
-            figures: result.figures(),
-            settings: run.settings.clone(),
-            requirements: run.entry.highlights.as_ref()?.requirements.clone(),
-        })
-    };
-    Side { name: label(&group[0].entry), runs: group.iter().filter_map(compared).collect() }
+fn side(group: &[&PickedRun]) -> Side {
+    let runs = group.iter().filter_map(|run| run.compared.clone()).collect();
+    Side { name: label(&group[0].entry), runs }
 }

@@ -87,7 +87,7 @@ pub(super) fn listing(path: &str, query: &Query, page: &Page<RunEntry>) -> Marku
 }
 
 pub fn run(
-    RunDetails { entry, result, has_report, sweep, attempts, warning, .. }: &RunDetails,
+    RunDetails { entry, result, has_report, sweep, attempts, warning }: &RunDetails,
 ) -> Content {
     let body = html! {
         // Checking and measuring a result is too much work to do over and over.
