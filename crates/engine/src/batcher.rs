@@ -66,9 +66,11 @@ impl<'a> Batch<'a> {
                     log.append(records, totals);
                 }
             };
-            let (records, observer) = (Recorder::sort(&epochs), recorder.observer);
-            let observe = || observer.inspect(|it| it.observe(&records));
-            parallel::join(|| recorder.write(&records, &mut log), observe).0?;
+            // Reading the records as they lie in memory costs far less than reading them in order of time.
+            let (pieces, observer) =
+                (epochs.iter().flatten().map(Vec::as_slice), recorder.observer);
+            let observe = || observer.inspect(|it| it.observe(&Vec::from_iter(pieces)));
+            parallel::join(|| recorder.write(&Recorder::sort(&epochs), &mut log), observe).0?;
             epochs.into_par_iter().flatten().for_each(drop);
             Ok(recorder)
         })

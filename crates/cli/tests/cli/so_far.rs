@@ -44,9 +44,11 @@ impl Observer for Inspector<'_> {
         self.tracker.restart();
     }
 
-    fn observe(&self, records: &[&Record]) {
+    fn observe(&self, pieces: &[&[Record]]) {
+        let mut records = pieces.concat();
+        records.sort_by_key(|it| it.at);
         for part in records.chunk_by(|a, b| a.at.as_nanos() / 20_000 == b.at.as_nanos() / 20_000) {
-            self.tracker.observe(part);
+            self.tracker.observe(&[part]);
             let saved = self.tracker.save();
             self.tracker.restart();
             self.tracker.restore(&saved);

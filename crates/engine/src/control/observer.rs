@@ -8,8 +8,8 @@ pub trait Observer: Sync {
     /// Forgets all records, because an attempt begins.
     fn restart(&self);
 
-    /// Takes in the next records, in order of time. They end at a barrier. This may be called on any thread.
-    fn observe(&self, records: &[&Record]);
+    /// Takes in all the next records up to some barrier, in pieces and in no order. This may be called on any thread.
+    fn observe(&self, pieces: &[&[Record]]);
 
     /// Notes that the simulation has reached `now`. The records follow about a second of wall time later.
     fn reach(&self, now: Time);

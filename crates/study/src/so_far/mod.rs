@@ -104,9 +104,10 @@ impl Observer for Tracker {
         *self.state() = self.initial.clone();
     }
 
-    fn observe(&self, records: &[&Record]) {
+    fn observe(&self, pieces: &[&[Record]]) {
         let State { counts, watch } = &mut *self.state();
-        for record in records {
+        for record in pieces.iter().copied().flatten() {
+            counts.until = counts.until.max(record.at);
             self.loads.count(&record.event, &mut counts.acked_bytes);
             counts.mishaps.add(record);
             if let Event::Trimmed(trims) = &record.event {
@@ -117,7 +118,6 @@ impl Observer for Tracker {
                 watch.add(record);
             }
         }
-        counts.until = records.last().map_or(counts.until, |last| last.at);
     }
 
     fn reach(&self, now: Time) {
