@@ -27,6 +27,9 @@ const QUEUE_PAIRS_FOR_ONE_CORE: f64 = 2500.0;
 /// The windows for unsure requirements are this share of all, if the run has that second round.
 const SHARE_OF_SECOND_ROUND: f64 = 0.3;
 
+/// A run that cannot look back has its windows during the pass. By default, the last ones take this share of its time after that.
+const SHARE_OF_LAST_WINDOWS: f64 = 0.05;
+
 /// The effort of a fluid pass.
 pub(crate) struct PassEffort {
     /// That of the whole pass.
@@ -106,6 +109,10 @@ impl PassEffort {
 
     /// Returns the shares of a sampled run's time on so many `cores` at which its pass ends, and its first round of windows.
     pub fn stages(&self, budget: Budget, cores: usize) -> [f64; 2] {
+        if !budget.can_look_back {
+            let windows = SHARE_OF_LAST_WINDOWS * (budget.asked / budget.default).max(1.0);
+            return [1.0 - windows / (1.0 - SHARE_OF_LAST_WINDOWS + windows), 1.0];
+        }
         let pass = self.total / self.useful_cores.min(cores as f64);
         let first_round =
             budget.work_of_window(budget.asked * budget.transmissions) * EFFORT_OF_WINDOW_WORK;
