@@ -121,3 +121,34 @@ impl PassEffort {
         [pass, 1.0 - SHARE_OF_SECOND_ROUND * (1.0 - pass)]
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use fabric_fluid::Fluid;
+    use fabric_model::units::{Duration, Time};
+    use fabric_scenario::{Request, Scenario};
+
+    use super::*;
+
+    #[test]
+    fn an_all_to_all_counts_for_more_than_a_ring_of_its_payload_and_a_pass_ends_at_one() {
+        let text = "topology = { kind = 'star', hosts = 32 }\n\
+            [[training]]\ntag = 'ring'\nranks = '0-15'\ncollective = 'all-gather'\nbytes = '64MiB'\n\
+            [[training]]\ntag = 'all'\nranks = '16-31'\ncollective = 'all-to-all'\nbytes = '64MiB'\nstart = '50ms'";
+        let request = Request {
+            text: Some(text.into()),
+            schemes: vec!["dcqcn".into()],
+            ..Request::default()
+        };
+        let experiment = Scenario::load(&request).unwrap().build("dcqcn", 1).unwrap();
+        let (mut fluid, mut effort) =
+            (Fluid::new(&experiment).unwrap(), PassEffort::of(&experiment));
+        let [after_ring, at_end] = [40, 1000].map(|millis| {
+            let mut records = Vec::new();
+            fluid.advance(Time::ZERO + Duration::from_millis(millis), 1, &mut records);
+            effort.add_records(&records);
+            effort.share_done(fluid.progress())
+        });
+        assert!((0.1..0.3).contains(&after_ring) && at_end > 0.95, "{after_ring}, {at_end}");
+    }
+}

@@ -48,12 +48,14 @@ pub fn metric_cells(change: &Change) -> [String; 5] {
     [change.title.clone(), figure(&change.before), figure(&change.after), by, finding]
 }
 
-/// The confidence interval of a `change`, as in "-2.1 ms to -1.8 ms".
+/// The confidence interval of a `change`, as in "-2.1 ms to -1.8 ms", unless it is too wide to say anything.
 pub fn interval(change: &Change) -> Option<String> {
     let ([Figure(low), Figure(high)], unit) = (change.interval?, change.key.metric.unit());
-    let high =
-        if high.is_finite() { format!("to {}", signed(unit, high)) } else { "or more".to_owned() };
-    low.is_finite().then(|| format!("{} {high}", signed(unit, low)))
+    match high.is_finite() {
+        _ if change.evidence == Evidence::WithinError || !low.is_finite() => None,
+        true => Some(format!("{} to {}", signed(unit, low), signed(unit, high))),
+        false => (low > 0.0).then(|| format!("{} or more", signed(unit, low))),
+    }
 }
 
 /// The cells under [`REQUIREMENT_HEADINGS`].

@@ -4,7 +4,7 @@ use std::time::UNIX_EPOCH;
 
 use fabric_measure::phrases::counted;
 use fabric_measure::text::{shortened, wrapped};
-use fabric_measure::units::{Bytes, Nanos};
+use fabric_measure::units::{Bytes, Nanos, Plain};
 use fabric_records::{LoadSoFar, SoFar};
 use itertools::Itertools;
 
@@ -53,7 +53,11 @@ pub fn simulated_time(so_far: &SoFar) -> String {
 
 /// "1.2 GB of 8 GB".
 pub fn payload(load: &LoadSoFar) -> String {
-    format!("{} of {}", Bytes(load.acked_bytes as f64), Bytes(load.expected_bytes as f64))
+    let [acked, all] = [load.acked_bytes, load.expected_bytes].map(|bytes| match bytes as f64 {
+        bytes @ 1e12.. => format!("{} TB", Plain(bytes / 1e12)),
+        bytes => Bytes(bytes).to_string(),
+    });
+    format!("{acked} of {all}")
 }
 
 /// "1,204 pauses (the longest 80 µs), 0 drops".

@@ -55,8 +55,8 @@ impl Seeds {
         };
         match self.unused {
             0 => {}
-            1 => text += " The other side has no match for 1 more run.",
-            unused => text += &format!(" The other side has no match for {unused} more runs."),
+            1 => text += " One more run has no match, and is left out.",
+            unused => text += &format!(" Another {unused} runs have no match, and are left out."),
         }
         text
     }
