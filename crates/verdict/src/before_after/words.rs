@@ -35,7 +35,8 @@ pub(super) fn summary(changes: &[Change], requirements: &[Requirement]) -> Strin
         _ if has(Evidence::WithinNoise) || has(Evidence::OnEverySeed) => {
             sentences.push("No change is shown to exceed the noise between seeds.".to_owned());
         }
-        _ => sentences.push("No figure is shown to change by more than 1%.".to_owned()),
+        _ if has(Evidence::WithinError) => sentences.push("No change is shown.".to_owned()),
+        _ => sentences.push("No figure of both sides changes by more than 1%.".to_owned()),
     }
     sentences
         .extend(ways(Evidence::OnEverySeed).map(|ways| {
