@@ -10,6 +10,15 @@ use crate::harness::{INCAST, Running, TestDir, wait_for};
 
 pub const HOSTILE: &str = "<img src=x onerror=alert(1)></script>&\"'";
 
+/// One small read soon misses its limit, and a large one keeps the run going.
+pub fn with_an_early_miss() -> String {
+    format!(
+        "{INCAST}[[reads]]\ntag = 'bulk'\nservers = 2\nclients = 1\nbytes = '500GB'\n\
+         [requirements]\nread_max = 'under 20us'\ndrops = 'none'\n"
+    )
+    .replace("hosts = 9", "hosts = 12")
+}
+
 pub fn hostile_scenario() -> String {
     format!("name = {}\n{INCAST}", json!(HOSTILE))
 }

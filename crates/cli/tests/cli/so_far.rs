@@ -21,17 +21,8 @@ use fastrand::Rng;
 use crate::harness::{INCAST, TestDir, wait_for};
 use crate::random_scenario::seeds;
 use crate::side_by_side::check_seeds;
-use crate::site::{HOSTILE, Site, wait_for_text};
+use crate::site::{HOSTILE, Site, wait_for_text, with_an_early_miss};
 use crate::verdict_properties::{SCHEMES, drawn, pick};
-
-/// One small read soon misses its limit, and a large one keeps the run going.
-pub fn with_an_early_miss() -> String {
-    format!(
-        "{INCAST}[[reads]]\ntag = 'bulk'\nservers = 2\nclients = 1\nbytes = '500GB'\n\
-         [requirements]\nread_max = 'under 20us'\ndrops = 'none'\n"
-    )
-    .replace("hosts = 9", "hosts = 12")
-}
 
 /// Looks at a tracker's figures after every 20 µs, and each time takes it through a checkpoint.
 struct Inspector<'a> {

@@ -53,7 +53,7 @@ fn a_clusters_server_shows_its_workers_saved_runs_and_reports_to_those_with_its_
 #[test]
 fn a_clusters_page_shows_what_a_run_has_done_so_far() {
     let cluster = Cluster::with_workers(1);
-    cluster.test_dir.write("scenario.toml", crate::so_far::with_an_early_miss());
+    cluster.test_dir.write("scenario.toml", crate::site::with_an_early_miss());
     let file = ClusterFile::read(&cluster.test_dir.path("c/cluster.toml")).unwrap();
     let _endless = cluster.start("run scenario.toml --scheme dcqcn --out out");
     let browser = Site::at(&file.servers[2], &file.token).open_in_browser();
