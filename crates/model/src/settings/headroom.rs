@@ -112,7 +112,10 @@ pub(crate) fn arrivals_within(
     // for less as frames grow, so the search ends at a size that could not be the worst even then.
     let tick = settings.packet.clock_tick.unwrap_or_default();
     let mut most = cable.rate.bytes_in(exposed);
-    for frame in (settings.packet.smallest_frame().0..=largest_frame.0).map(Bytes) {
+    // Of the frames that take equally many cells, the smallest is the worst.
+    let next = |&frame: &Bytes| Some(settings.switch.in_cells(frame) + Bytes(1));
+    let frames = std::iter::successors(Some(settings.packet.smallest_frame()), next);
+    for frame in frames.take_while(|&it| it <= largest_frame) {
         let least_time = byte_time.times(settings.packet.on_wire(frame)).saturating_sub(tick);
         let most_room = (frame + settings.switch.cell).as_f64();
         if least_time > Duration::ZERO && most_room * exposed.ratio(least_time) <= most {
