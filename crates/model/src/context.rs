@@ -7,7 +7,7 @@ use crate::ids::{NodeId, PortId, Priority, QpId};
 use crate::inboxes::Inboxes;
 use crate::message::{Message, Outcome};
 use crate::packet::{
-    Arrival, Frame, MessageTrailer, OutOfBandEvent, Packet, TransferEvent, TransferStep,
+    Arrival, Frame, HostEvent, MessageTrailer, OutOfBandEvent, Packet, TransferEvent, TransferStep,
 };
 use crate::packet_pool::PacketPool;
 use crate::record::{DropCause, Event, Record};
@@ -34,6 +34,8 @@ pub struct Outbox {
     pub arrivals: Vec<Arrival>,
     /// An engine may set up inboxes, which then take most packets in place of `arrivals`.
     pub inboxes: Inboxes,
+    /// If an engine puts a list here, that takes the out-of-band events in place of `arrivals`.
+    pub events: Option<Vec<HostEvent>>,
     /// What nodes have recorded. The records of any one node are in order of time.
     pub records: Vec<Record>,
     /// What NICs report about work requests, in order. It stays empty unless someone posts one.
@@ -129,6 +131,7 @@ impl Context<'_> {
     }
 
     /// Tells `host`, which is in this host's scale-up domain, of a step in the transfer of a message.
+    #[inline(always)]
     pub fn send_in_domain(&mut self, host: NodeId, qp: QpId, sequence: u64, step: TransferStep) {
         let latency = self.fabric.topology.scale_up().expect("there is a domain").latency;
         let event = TransferEvent { from: self.node, qp, sequence, step };
@@ -136,17 +139,17 @@ impl Context<'_> {
     }
 
     /// Tells `host` after a `delay` that a coarse unit or a clear-to-send has arrived there.
+    #[inline]
     pub fn announce_unit(&mut self, host: NodeId, delay: Duration, outcome: Outcome) {
         self.send_event(host, delay, OutOfBandEvent::UnitEnded(outcome));
     }
 
-    #[inline]
+    #[inline(always)]
     fn send_event(&mut self, host: NodeId, delay: Duration, event: OutOfBandEvent) {
-        self.out.arrivals.push(Arrival {
-            at: self.now + delay,
-            node: host,
-            port: PortId::OUT_OF_BAND,
-            frame: Frame::OutOfBand(Box::new(event)),
-        });
+        let event = HostEvent { at: self.now + delay, host, event };
+        match &mut self.out.events {
+            Some(events) => events.push(event),
+            None => self.out.arrivals.push(event.into()),
+        }
     }
 }

@@ -105,7 +105,7 @@ impl HandOver {
         }
         for (host, outcome) in arrived {
             if let Ok(index) = self.hosts.binary_search_by_key(&host, |it| it.runner.host()) {
-                let event = Box::new(OutOfBandEvent::UnitEnded(outcome));
+                let event = OutOfBandEvent::UnitEnded(outcome);
                 self.hosts[index].runner.add_event(self.now, event);
             }
         }

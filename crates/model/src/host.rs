@@ -13,7 +13,7 @@ use crate::fault::FaultEvent;
 use crate::ids::{MessageId, NodeId, PortId};
 use crate::invariants::{CheckDepth, Checked};
 use crate::nic::{Cqe, Nic};
-use crate::packet::{Frame, Packet};
+use crate::packet::{Frame, OutOfBandEvent, Packet};
 use crate::record::Record;
 use crate::runner::WorkloadRunner;
 use crate::timer_queue::TimerQueue;
@@ -79,6 +79,13 @@ impl Host {
         self.nic.schedule_tx(cx);
     }
 
+    /// Takes an out-of-band event that is due `at` this time.
+    #[inline]
+    pub fn add_event(&mut self, at: Time, event: OutOfBandEvent) {
+        self.runner.add_event(at, event);
+        self.nic.advance_host_timer(at);
+    }
+
     #[inline]
     pub fn check_invariants(&mut self, fabric: &Fabric, id: NodeId, depth: CheckDepth) -> Checked {
         self.nic.check_invariants(fabric, id, depth)?;
@@ -103,6 +110,35 @@ impl Host {
         self.nic.schedule_tx(cx);
     }
 
+    /// Runs the workload's timers for as long as they come before `until` and before all of the NIC's, and returns
+    /// whether there were any. This is what [`Device::on_timer`] would do, but most steps of a scale-up transfer
+    /// give the NIC nothing, and then leave it alone.
+    #[inline(never)]
+    pub fn run_workload(&mut self, until: Time, cx: &mut Context<'_>) -> bool {
+        let (mut at, until) = (self.nic.host_timer(), until.min(self.nic.next_own_timer()));
+        if at >= until || self.nic.has_completions() {
+            return false;
+        }
+        while at < until {
+            cx.move_to(at);
+            self.runner.apply_faults(cx);
+            let has_posted = self.run_workload_timers(cx);
+            if has_posted {
+                self.pass_completions(cx);
+            }
+            self.runner.report_endings(cx);
+            let has_posted = has_posted | self.post_due(cx);
+            at = self.runner.next_timer();
+            if has_posted {
+                self.nic.set_host_timer(at);
+                self.nic.wake_ports(cx);
+                return true;
+            }
+        }
+        self.nic.set_host_timer(at);
+        true
+    }
+
     /// Does what is due among the things that few packets affect. The order decides ties, so changing
     /// it changes results.
     #[inline(never)]
@@ -113,12 +149,19 @@ impl Host {
             self.pass_completions(cx);
         }
         self.nic.send_due_replies(cx);
+        self.run_workload_timers(cx);
+    }
+
+    /// Runs the workload's timers that are due, and returns whether that has posted any message to the NIC.
+    #[inline(always)]
+    fn run_workload_timers(&mut self, cx: &mut Context<'_>) -> bool {
         let nic = &mut self.nic;
         self.runner.run_timers(|trailer, qp| !nic.accept_failure(trailer, qp), cx);
-        self.post_due(cx);
+        self.post_due(cx)
     }
 
     /// Passes each of the NIC's completions to the workload, or to the application that awaits it.
+    #[inline(never)]
     fn pass_completions(&mut self, cx: &mut Context<'_>) {
         for completion in self.nic.take_completions() {
             match completion {
@@ -133,7 +176,18 @@ impl Host {
         self.post_due(cx);
     }
 
-    fn post_due(&mut self, cx: &mut Context<'_>) {
+    /// Posts the messages that are due to the NIC, and returns whether there were any.
+    #[inline(always)]
+    fn post_due(&mut self, cx: &mut Context<'_>) -> bool {
+        let has_due = self.runner.has_due();
+        if has_due {
+            self.post_all_due(cx);
+        }
+        has_due
+    }
+
+    #[inline(never)]
+    fn post_all_due(&mut self, cx: &mut Context<'_>) {
         for message in self.runner.take_due() {
             self.nic.post(message, cx);
         }
@@ -142,7 +196,9 @@ impl Host {
     /// Lets the workload act on all that has happened, and sets the timer for its next step.
     #[inline(never)]
     fn settle(&mut self, cx: &mut Context<'_>) {
-        self.pass_completions(cx);
+        if self.nic.has_completions() || self.runner.has_due() {
+            self.pass_completions(cx);
+        }
         self.runner.report_endings(cx);
         self.post_due(cx);
         self.nic.set_host_timer(self.runner.next_timer());
@@ -155,10 +211,7 @@ impl Device for Host {
             Frame::Packet(packet) => _ = self.receive_packet(port, packet, cx),
             Frame::Pfc(frame) => self.nic.receive_pfc(port, *frame, cx),
             Frame::Control(control) => self.nic.receive_control(port, &control, cx),
-            Frame::OutOfBand(event) => {
-                self.runner.add_event(cx.now, event);
-                self.nic.set_host_timer(self.runner.next_timer());
-            }
+            Frame::OutOfBand(event) => self.add_event(cx.now, *event),
         }
     }
 

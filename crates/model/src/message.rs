@@ -1,7 +1,6 @@
 //! Messages, and the dependencies between them. Workloads, packets and records all refer to these.
 
-use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::ids::{MessageId, NodeId, PortId, Priority, TagId};
 use crate::units::Bytes;
@@ -93,13 +92,37 @@ impl Outcome {
 }
 
 /// The hosts that wait for a dependency and must be told by an out-of-band event. The host where
-/// the dependency occurs is not among them.
-pub(crate) type Subscribers = SmallVec<[NodeId; 4]>;
+/// the dependency occurs is not among them. Most messages have none, so the list takes one word.
+#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(from = "Box<[NodeId]>")]
+pub(crate) struct Subscribers(Option<Box<Box<[NodeId]>>>);
 
-/// Clones `subscribers`. Most messages have none, and then this takes far less time than `clone`.
-#[inline]
-pub(crate) fn copy_of(subscribers: &Subscribers) -> Subscribers {
-    if subscribers.is_empty() { Subscribers::new() } else { Subscribers::from_slice(subscribers) }
+impl Subscribers {
+    #[inline]
+    pub fn new() -> Self {
+        Self(None)
+    }
+}
+
+impl<T: Into<Box<[NodeId]>>> From<T> for Subscribers {
+    fn from(hosts: T) -> Self {
+        Self(Some(hosts.into()).filter(|it| !it.is_empty()).map(Box::new))
+    }
+}
+
+impl std::ops::Deref for Subscribers {
+    type Target = [NodeId];
+
+    #[inline]
+    fn deref(&self) -> &[NodeId] {
+        self.0.as_deref().map_or(&[], |hosts| hosts)
+    }
+}
+
+impl Serialize for Subscribers {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.iter())
+    }
 }
 
 /// What an unfinished message was waiting for.

@@ -17,6 +17,7 @@ use crate::host::Host;
 use crate::ids::{MessageId, NodeId};
 use crate::ingress_filter::IngressFilter;
 use crate::invariants::CheckDepth;
+use crate::packet::HostEvent;
 use crate::port::Port;
 use crate::record::{Blockage, PauseUnderWay, Record};
 use crate::runner::WorkloadRunner;
@@ -153,6 +154,17 @@ impl Node {
     ) {
         let AnyDevice::Host(host) = &mut self.device else { panic!("only hosts send messages") };
         host.nic.post_send(request, &mut Context { fabric, node: self.id, now, out });
+    }
+
+    /// Gives a host one of [`Outbox::events`], whose time it must not have reached.
+    ///
+    /// # Panics
+    /// If this node is a switch.
+    #[inline(always)]
+    pub fn receive_event(&mut self, fabric: &Fabric, event: HostEvent) {
+        self.build(fabric);
+        let AnyDevice::Host(host) = &mut self.device else { panic!("only hosts have workloads") };
+        host.add_event(event.at, event.event);
     }
 
     /// Returns this node's id.

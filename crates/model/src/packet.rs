@@ -247,6 +247,23 @@ pub(crate) enum OutOfBandEvent {
     UnitEnded(Outcome),
 }
 
+/// An out-of-band event on its way to a host. Unlike an [`Arrival`], it needs no allocation.
+#[derive(Debug)]
+pub struct HostEvent {
+    /// When the host handles it.
+    pub at: Time,
+    /// The host.
+    pub host: NodeId,
+    pub(crate) event: OutOfBandEvent,
+}
+
+impl From<HostEvent> for Arrival {
+    #[inline(never)]
+    fn from(HostEvent { at, host, event }: HostEvent) -> Self {
+        Self { at, node: host, port: PortId::OUT_OF_BAND, frame: Frame::OutOfBand(Box::new(event)) }
+    }
+}
+
 /// What one end of a transfer inside a scale-up domain tells the other. Events of one instant are
 /// handled in the order of these fields, which for one connection is the order that they were sent in.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -18,6 +18,14 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     }
 }
 
+/// Starts loading all the `items`, unless they take more than so many `bytes`.
+#[inline]
+pub(crate) fn prefetch_table<T>(items: &[T], bytes: usize) {
+    if (1..=bytes).contains(&size_of_val(items)) {
+        prefetch(items);
+    }
+}
+
 /// Starts loading these cache `lines` of `value`, which are counted from its start.
 #[inline(always)]
 pub(crate) fn prefetch_lines<T>(value: &T, lines: std::ops::Range<usize>) {

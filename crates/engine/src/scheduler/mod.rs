@@ -8,6 +8,7 @@
 
 mod arrival_heap;
 mod at_barrier;
+mod host_events;
 mod layout;
 mod nodes;
 mod prefetch;
@@ -138,6 +139,7 @@ impl<'a> Scheduler<'a> {
             LogicalProcess { indices, clock, inputs, remote_inputs }
         });
         let mut outbox = Outbox::tallying(fabric);
+        outbox.events = Some(Vec::new());
         outbox.inboxes = Inboxes::new(export_inboxes.end, inbox_of);
         let mut scheduler = Self {
             fabric,

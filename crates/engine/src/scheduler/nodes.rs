@@ -42,6 +42,7 @@ impl Scheduler<'_> {
             // The nodes that have run are no longer due, so the window can simply be begun again.
             self.fail(self.running, problem);
             self.dispatch_arrivals();
+            self.dispatch_events(window.0);
         }
         self.outbox.inboxes.refresh(indices, window.1);
         self.due_indices = due;
@@ -132,6 +133,9 @@ impl Scheduler<'_> {
         assert!(sent_to_itself.capacity() == 0, "no link joins a node to itself");
         if !self.outbox.arrivals.is_empty() {
             self.dispatch_arrivals();
+        }
+        if self.outbox.events.as_ref().is_some_and(|it| !it.is_empty()) {
+            self.dispatch_events(until);
         }
     }
 

@@ -178,6 +178,13 @@ impl Nic {
         self.update_slow_path_timer();
     }
 
+    /// Makes the slow path due `at` this time, unless the host's timer is earlier.
+    #[inline]
+    pub fn advance_host_timer(&mut self, at: Time) {
+        self.host_timer = self.host_timer.min(at);
+        self.next_slow_path_timer = self.next_slow_path_timer.min(at);
+    }
+
     /// Returns whether the host's timer is due, or any of [`Self::run_link_timers`],
     /// [`Self::handle_buffered_packet`] and [`Self::send_due_replies`]. If so, the host must call
     /// those, and then set its timer.
@@ -223,12 +230,16 @@ impl Nic {
 
     /// Recomputes `next_slow_path_timer`, after any change to one of the things that it covers.
     fn update_slow_path_timer(&mut self) {
-        self.next_slow_path_timer = (self.pfc_timers.next_time())
+        self.next_slow_path_timer = self.next_own_slow_timer().min(self.host_timer);
+    }
+
+    #[inline(always)]
+    fn next_own_slow_timer(&self) -> Time {
+        (self.pfc_timers.next_time())
             .min(self.changes.next_time())
-            .min(self.host_timer)
             .min(self.rx_buffer.as_ref().map_or(Time::NEVER, |it| it.next_done()))
             .min(self.grant_scheduler.as_ref().map_or(Time::NEVER, |it| it.next_due()))
-            .min(self.delayed_replies.front().map_or(Time::NEVER, |&(at, ..)| at));
+            .min(self.delayed_replies.front().map_or(Time::NEVER, |&(at, ..)| at))
     }
 
     pub fn receive_pfc(&mut self, port: PortId, frame: PfcFrame, cx: &mut Context<'_>) {
@@ -269,7 +280,22 @@ impl Nic {
 
     #[inline(always)]
     pub fn next_timer(&self) -> Time {
-        let others = self.next_slow_path_timer.min(self.sender.next_timer());
+        self.next_timer_besides(self.next_slow_path_timer)
+    }
+
+    /// Does as [`Self::next_timer`], but leaves out the host's timer.
+    #[inline(always)]
+    pub fn next_own_timer(&self) -> Time {
+        self.next_timer_besides(self.next_own_slow_timer())
+    }
+
+    pub fn host_timer(&self) -> Time {
+        self.host_timer
+    }
+
+    #[inline(always)]
+    fn next_timer_besides(&self, slow_timer: Time) -> Time {
+        let others = slow_timer.min(self.sender.next_timer());
         match &self.tx_ports[..] {
             [only] => others.min(only.link.wake_time()),
             [a, b] => others.min(a.link.wake_time()).min(b.link.wake_time()),

@@ -76,7 +76,12 @@ fn prefetch_step(
                 host.prefetch_slow_path(1);
             }
         }
-        _ => nic.prefetch_scoreboards(inbox, forecast),
+        _ => {
+            nic.prefetch_scoreboards(inbox, forecast);
+            if has_rare_events() {
+                host.runner.prefetch_tables();
+            }
+        }
     }
 }
 
@@ -109,8 +114,11 @@ pub(super) fn run_host(
             let frame = Frame::Packet(entry.take_packet());
             filter_and_receive(host, filter.as_deref_mut(), entry.port(), frame, cx);
         } else if timer < until {
-            cx.move_to(timer);
-            run_timer(host, cx);
+            let until = entry.map_or(until, |it| it.at(base).min(until));
+            if !(host.nic.is_slow_path_due(timer) && host.run_workload(until, cx)) {
+                cx.move_to(timer);
+                run_timer(host, cx);
+            }
         } else {
             return timer;
         }

@@ -13,11 +13,7 @@ use crate::workload::CompletionStatus;
 
 /// Returns the trailer of a message for whose delivery host 2 waits.
 fn trailer(sequence: u64) -> MessageTrailer {
-    MessageTrailer {
-        id: MessageId(sequence),
-        sequence,
-        subscribers: [NodeId(2)].into_iter().collect(),
-    }
+    MessageTrailer { id: MessageId(sequence), sequence, subscribers: [NodeId(2)].into() }
 }
 
 /// Returns data packet `number` of a QP whose messages have two packets each. It says that the

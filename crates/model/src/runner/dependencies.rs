@@ -6,7 +6,6 @@ use super::WorkloadRunner;
 use crate::context::Context;
 use crate::fabric::Fabric;
 use crate::ids::{MessageId, NodeId, QpId};
-use crate::message::copy_of;
 use crate::packet::{MessageTrailer, OutOfBandEvent};
 use crate::record::{Ending, Event};
 use crate::units::{Duration, Time};
@@ -65,7 +64,7 @@ impl WorkloadRunner {
         status: CompletionStatus,
         cx: &mut Context<'_>,
     ) {
-        for &host in &trailer.subscribers {
+        for &host in trailer.subscribers.iter() {
             cx.send_out_of_band(
                 host,
                 OutOfBandEvent::DependencyResolved(Dependency::Delivered(trailer.id), status),
@@ -82,6 +81,7 @@ impl WorkloadRunner {
         self.dispatch(earlier, cx);
     }
 
+    #[inline(always)]
     pub(super) fn handle_out_of_band_event(
         &mut self,
         event: OutOfBandEvent,
@@ -194,6 +194,6 @@ pub(super) fn announce_failure(message: &ReadyMessage, cx: &mut Context<'_>) {
 
 /// Returns what the receiver must know of a `message` that is on no QP.
 pub(super) fn trailer_of(message: &ReadyMessage) -> MessageTrailer {
-    let subscribers = copy_of(&message.subscribers);
+    let subscribers = message.subscribers.clone();
     MessageTrailer { id: message.message.id, sequence: 0, subscribers }
 }

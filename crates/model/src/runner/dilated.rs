@@ -91,7 +91,7 @@ impl WorkloadRunner {
     fn change_units(&mut self, mut replace: impl FnMut(Outcome) -> Option<ReadyMessage>) {
         let mut events = std::mem::take(&mut self.out_of_band_events);
         while let Some((at, mut event)) = events.pop_first() {
-            if let OutOfBandEvent::UnitEnded(outcome) = &mut *event
+            if let OutOfBandEvent::UnitEnded(outcome) = &mut event
                 && let Some(new) = replace(*outcome)
             {
                 *outcome = new.outcome(outcome.status);

@@ -21,7 +21,7 @@ use crate::device::ProgressCounters;
 use crate::fabric::Fabric;
 use crate::ids::{MessageId, NodeId, QpId};
 use crate::invariants::{Checked, invariant};
-use crate::packet::{Arrival, Frame, MessageTrailer, OutOfBandEvent};
+use crate::packet::{Arrival, Frame, HostEvent, MessageTrailer, OutOfBandEvent};
 use crate::prefetch::{prefetch, prefetch_start};
 use crate::record::{Ending, Event};
 use crate::units::{Bytes, Time};
@@ -29,6 +29,12 @@ use crate::workload::{CompletionStatus, Dependency, Outcome, ReadyMessage, Sorte
 use dependencies::{announce_failure, receiver_awaits_news, trailer_of};
 pub(crate) use dilated::Shifts;
 use scale_up::ScaleUpLink;
+
+/// An event touches a line or two of each table, and one miss takes as long as several prefetches.
+const PREFETCHED_BYTES_PER_EVENT: usize = 512;
+const MIN_EVENTS_TO_PREFETCH: usize = 3;
+/// The tables of a whole server must fit in a core's cache.
+const MAX_PREFETCHED_BYTES: usize = 32 * 1024;
 
 /// The messages of this host that have ended, and of which its workload has not yet been told.
 type Endings = SmallVec<[Outcome; 1]>;
@@ -58,7 +64,7 @@ pub struct WorkloadRunner {
     /// Out-of-band events with equal timestamps arrive in an order that depends on how the nodes
     /// are partitioned. They wait here and are handled sorted by content, which keeps runs
     /// deterministic.
-    out_of_band_events: SortedQueue<(Time, Box<OutOfBandEvent>)>,
+    out_of_band_events: SortedQueue<(Time, OutOfBandEvent)>,
     out_of_band_events_handled: u64,
     /// The next timer of `scale_up`. It is kept here so that other events need not touch the link.
     scale_up_timer: Time,
@@ -109,9 +115,25 @@ impl WorkloadRunner {
         }
         prefetch_start(&self.due);
         self.workload.prefetch();
-        if let Some(link) = self.scale_up.as_deref().filter(|_| self.scale_up_timer != Time::NEVER)
+        if let Some(link) = self.scale_up.as_deref()
+            && (self.scale_up_timer != Time::NEVER || self.out_of_band_events.len() > 0)
         {
             prefetch(link);
+        }
+    }
+
+    /// Starts loading each table into the CPU cache that is not much larger than what the pending events and timers
+    /// will touch. They would otherwise wait for its lines one by one. This affects only speed.
+    #[inline]
+    pub fn prefetch_tables(&self) {
+        if let Some(link) = &self.scale_up
+            && let events @ MIN_EVENTS_TO_PREFETCH.. =
+                self.out_of_band_events.len() + link.transfers() + self.workload.timers()
+        {
+            let bytes = (events * PREFETCHED_BYTES_PER_EVENT).min(MAX_PREFETCHED_BYTES);
+            self.out_of_band_events.prefetch_all(bytes);
+            link.prefetch_tables(bytes);
+            self.workload.prefetch_tables(bytes);
         }
     }
 
@@ -136,7 +158,13 @@ impl WorkloadRunner {
     /// If `arrival` is a frame of a link.
     pub fn receive(&mut self, arrival: Arrival) {
         let Frame::OutOfBand(event) = arrival.frame else { panic!("a workload has no links") };
-        self.out_of_band_events.add((arrival.at, event));
+        self.add_event(arrival.at, *event);
+    }
+
+    /// Does as [`Self::receive`], for one of [`Outbox::events`].
+    #[inline]
+    pub fn receive_event(&mut self, event: HostEvent) {
+        self.add_event(event.at, event.event);
     }
 
     /// Tells the runner that all of a `message` to its host has arrived.
@@ -241,14 +269,21 @@ impl WorkloadRunner {
 /// The steps of which the public methods are made. A packet-level host takes them one by one, between
 /// those of its NIC.
 impl WorkloadRunner {
-    pub(crate) fn add_event(&mut self, at: Time, event: Box<OutOfBandEvent>) {
+    #[inline]
+    pub(crate) fn add_event(&mut self, at: Time, event: OutOfBandEvent) {
         self.out_of_band_events.add((at, event));
     }
 
+    #[inline]
+    pub(crate) fn has_due(&self) -> bool {
+        !self.due.is_empty()
+    }
+
     /// Applies the faults and repairs that are due in the host's scale-up domain.
+    #[inline]
     pub(crate) fn apply_faults(&mut self, cx: &mut Context<'_>) {
         if self.scale_up_timer <= cx.now
-            && let Some(link) = &mut self.scale_up
+            && let Some(link) = self.scale_up.as_mut().filter(|it| it.has_outages())
         {
             link.apply_changes(cx);
             self.scale_up_timer = link.next_timer();
@@ -257,20 +292,25 @@ impl WorkloadRunner {
 
     /// Does all else that is due. If a sender's NIC has given up on a message, only the receiver's NIC
     /// knows whether it `was_delivered`, which is asked with the message and the sender's QP.
+    #[inline(always)]
     pub(crate) fn run_timers(
         &mut self,
         mut was_delivered: impl FnMut(&MessageTrailer, (NodeId, QpId)) -> bool,
         cx: &mut Context<'_>,
     ) {
         while let Some((_, event)) = self.out_of_band_events.pop_first_if(|it| it.0 <= cx.now) {
-            self.handle_out_of_band_event(*event, &mut was_delivered, cx);
+            self.handle_out_of_band_event(event, &mut was_delivered, cx);
         }
         if self.scale_up_timer <= cx.now {
             self.run_scale_up_timers(cx);
         }
-        if self.workload.next_start() > cx.now {
-            return;
+        if self.workload.next_start() <= cx.now {
+            self.start_due(cx);
         }
+    }
+
+    #[inline(never)]
+    fn start_due(&mut self, cx: &mut Context<'_>) {
         let earlier = self.due.len();
         self.workload.take_due(cx.now, &cx.fabric.loads, &mut self.due);
         if let Some(steps) = self.workload.completed_steps() {
@@ -298,6 +338,13 @@ impl WorkloadRunner {
     /// Tells the workload of the messages that have ended.
     #[inline]
     pub(crate) fn report_endings(&mut self, cx: &mut Context<'_>) {
+        if !self.endings.is_empty() {
+            self.report_all_endings(cx);
+        }
+    }
+
+    #[inline(never)]
+    fn report_all_endings(&mut self, cx: &mut Context<'_>) {
         // A message that becomes ready here may fail at once, which adds another ending.
         while !self.endings.is_empty() {
             let (loads, earlier) = (&cx.fabric.loads, self.due.len());

@@ -3,7 +3,7 @@
 
 use super::downtime::Downtime;
 use super::flow_schedule::{FlowSchedule, Task};
-use super::{Flow, FlowList, HostIndex, Load, Step, StepId, Subscribers, Workload};
+use super::{Flow, FlowList, HostIndex, Load, Step, StepId, Workload};
 use crate::fault::Fault;
 use crate::ids::NodeId;
 use crate::prefetch::prefetch;
@@ -109,8 +109,8 @@ impl<'a> WorkloadBuilder<'a> {
 
 /// Returns the hosts that must be sent an out-of-band event when a dependency occurs at `origin`:
 /// each of the `waiters` once, except `origin` itself.
-fn subscribers(waiters: impl Iterator<Item = NodeId>, origin: NodeId) -> Subscribers {
-    let mut subscribers: Subscribers = waiters.filter(|&host| host != origin).collect();
+fn subscribers(waiters: impl Iterator<Item = NodeId>, origin: NodeId) -> Vec<NodeId> {
+    let mut subscribers: Vec<_> = waiters.filter(|&host| host != origin).collect();
     subscribers.sort_unstable();
     subscribers.dedup();
     subscribers

@@ -114,14 +114,14 @@ impl FlowSchedule {
             let Entry { task, subscribers, status, .. } =
                 self.entries[number as usize].take().expect("the entry ends once");
             self.entries_left -= 1;
-            let subscribers = Subscribers::from_slice(&self.subscribers[widen(&subscribers)]);
+            let subscribers = &self.subscribers[widen(&subscribers)];
             match task {
                 Task::Send(message) => {
+                    let subscribers = Subscribers::from(subscribers);
                     ready.push(ReadyMessage { subscribers, ..ReadyMessage::new(message, status) })
                 }
                 Task::Step(id, _) => {
-                    self.completed_steps
-                        .extend(subscribers.into_iter().map(|host| (host, id, status)));
+                    self.completed_steps.extend(subscribers.iter().map(|&host| (host, id, status)));
                     self.resolve(now, Dependency::Done(id), status);
                 }
             }

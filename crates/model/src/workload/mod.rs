@@ -213,7 +213,19 @@ impl Workload {
     /// See [`crate::WorkloadRunner::prefetch`].
     #[inline]
     pub(crate) fn prefetch(&self) {
-        self.participants.prefetch();
+        self.participants.current().inspect(|it| it.prefetch());
+    }
+
+    /// Returns about how many timers the collective that had the last event has set.
+    #[inline]
+    pub(crate) fn timers(&self) -> usize {
+        self.participants.current().map_or(0, Participant::timers)
+    }
+
+    /// Starts loading each table into the CPU cache that takes at most so many `bytes`.
+    #[inline]
+    pub(crate) fn prefetch_tables(&self, bytes: usize) {
+        self.participants.current().inspect(|it| it.prefetch_all(bytes));
     }
 
     #[inline]

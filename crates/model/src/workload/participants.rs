@@ -164,12 +164,10 @@ impl Participants {
         Some((running.launch(loads), &running.participant))
     }
 
-    /// Starts loading what the next event is likely to need into the CPU cache.
+    /// Returns the one that had the last event.
     #[inline]
-    pub fn prefetch(&self) {
-        if let Some(running) = &self.current {
-            running.participant.prefetch();
-        }
+    pub fn current(&self) -> Option<&Participant> {
+        self.current.as_ref().map(|running| &running.participant)
     }
 
     #[inline(never)]

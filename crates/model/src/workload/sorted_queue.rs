@@ -18,7 +18,7 @@ impl<T> Default for SortedQueue<T> {
 }
 
 impl<T: Ord> SortedQueue<T> {
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, item: T) {
         match self.0.back() {
             Some(last) if item < *last => self.insert(item),
@@ -39,6 +39,7 @@ impl<T: Ord> SortedQueue<T> {
         }
     }
 
+    #[inline(never)]
     fn insert(&mut self, item: T) {
         if item < self.0[0] {
             self.0.push_front(item);
@@ -51,6 +52,13 @@ impl<T: Ord> SortedQueue<T> {
     #[inline]
     pub fn prefetch(&self) {
         crate::prefetch::prefetch_start(self.0.as_slices().0);
+    }
+
+    /// Starts loading all items into the CPU cache, unless they take more than so many `bytes`.
+    #[inline]
+    pub fn prefetch_all(&self, bytes: usize) {
+        let (front, back) = self.0.as_slices();
+        [front, back].into_iter().for_each(|items| crate::prefetch::prefetch_table(items, bytes));
     }
 
     pub fn len(&self) -> usize {

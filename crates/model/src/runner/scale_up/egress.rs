@@ -8,13 +8,13 @@ use serde::{Deserialize, Serialize};
 use super::coarse::Units;
 use super::fair_share::FairShare;
 use super::fifos::{Fifo, Fifos};
-use super::{Outages, time_on_link};
+use super::{Outages, prefetch_map, time_on_link};
 use crate::context::Context;
 use crate::ids::{NodeId, Priority, QpId};
 use crate::invariants::{Checked, invariant};
-use crate::message::{ChannelKind, copy_of};
+use crate::message::ChannelKind;
 use crate::packet::{MessageTrailer, Receipt, TransferStep};
-use crate::prefetch::prefetch;
+use crate::prefetch::prefetch_table;
 use crate::record::{Ending, Event, Posting, Waiting};
 use crate::runner::Endings;
 use crate::settings::QpCount;
@@ -85,7 +85,7 @@ struct Posted {
 
 impl Posted {
     fn trailer(&self) -> MessageTrailer {
-        let subscribers = copy_of(&self.subscribers);
+        let subscribers = self.subscribers.clone();
         MessageTrailer { id: self.message.id, sequence: self.posting.sequence, subscribers }
     }
 }
@@ -95,13 +95,21 @@ impl Egress {
         self.unfinished_messages > 0 || !self.units.is_empty()
     }
 
-    pub fn is_transferring(&self) -> bool {
-        !self.link.is_empty()
+    pub fn transfers(&self) -> usize {
+        self.link.len()
     }
 
     #[inline]
     pub fn next_timer(&self) -> Time {
         self.link.next_finish().min(self.give_up_timers.next_time())
+    }
+
+    pub fn prefetch_tables(&self, bytes: usize) {
+        self.link.prefetch_all(bytes);
+        let (front, back) = self.connections.open.as_slices();
+        [front, back].into_iter().for_each(|open| prefetch_table(open, bytes));
+        self.messages.prefetch_all(bytes);
+        prefetch_map(&self.by_destination, bytes);
     }
 
     /// Begins to send a message, which `may_fail` if an outage has begun or will.
@@ -140,7 +148,7 @@ impl Egress {
         let connection = self.connections.get_mut(qp).expect("the connection is open");
         let posting = Posting { start: cx.now, qp, sequence: connection.next_sequence };
         connection.next_sequence += 1;
-        let subscribers = copy_of(&ready.subscribers);
+        let subscribers = ready.subscribers.clone();
         self.messages.push(&mut connection.unsent, Posted { message, subscribers, posting });
         self.unfinished_messages += 1;
         if connection.is_suspended() {
@@ -160,9 +168,6 @@ impl Egress {
     /// Ends the transfers whose last byte leaves now, and starts the messages behind them.
     pub fn finish_transfers(&mut self, endings: &mut Endings, cx: &mut Context<'_>) {
         while let Some(transfer) = self.link.take_finished(cx.now) {
-            if let Some(Transfer::Message(next)) = self.link.keys().next() {
-                self.connections.get_mut(next).as_deref().map(prefetch);
-            }
             let qp = match transfer {
                 Transfer::Message(qp) => qp,
                 Transfer::Unit(index) => {

@@ -38,8 +38,13 @@ impl<K: Ord> Default for FairShare<K> {
 }
 
 impl<K: Ord + Copy> FairShare<K> {
-    pub fn is_empty(&self) -> bool {
-        self.transfers.len() == 0
+    pub fn len(&self) -> usize {
+        self.transfers.len()
+    }
+
+    /// See [`SortedQueue::prefetch_all`].
+    pub fn prefetch_all(&self, bytes: usize) {
+        self.transfers.prefetch_all(bytes);
     }
 
     pub fn keys(&self) -> impl Iterator<Item = K> {

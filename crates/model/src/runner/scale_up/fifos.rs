@@ -39,6 +39,11 @@ impl<T> Default for Fifos<T> {
 }
 
 impl<T> Fifos<T> {
+    /// Starts loading all slots into the CPU cache, unless they take more than so many `bytes`.
+    pub fn prefetch_all(&self, bytes: usize) {
+        crate::prefetch::prefetch_table(&self.slots, bytes);
+    }
+
     #[inline]
     pub fn push(&mut self, fifo: &mut Fifo, item: T) {
         let index = self.first_free;

@@ -7,12 +7,14 @@ use serde::{Deserialize, Serialize};
 
 use super::fair_share::FairShare;
 use super::fifos::{Fifo, Fifos};
-use super::{Outages, in_order, latency, time_on_link};
+use super::{Outages, in_order, latency, prefetch_map, time_on_link};
 use crate::context::Context;
 use crate::ids::{NodeId, QpId};
 use crate::invariants::{Checked, invariant};
 use crate::packet::{MessageTrailer, Receipt, TransferStep};
+use crate::prefetch::prefetch_table;
 use crate::record::{Event, Record};
+use crate::settings::QpCount;
 use crate::units::{Bytes, Duration, Time};
 
 /// A connection to this GPU: its sender, and the number that the sender gave it.
@@ -23,7 +25,7 @@ pub(super) type RemoteQp = (NodeId, QpId);
 pub(super) struct Ingress {
     /// The connections whose oldest message is being received.
     link: FairShare<RemoteQp>,
-    /// Only connections with an undelivered message have an entry.
+    /// A connection that was opened for a single message has an entry only while that is undelivered.
     connections: FxHashMap<RemoteQp, Connection>,
     messages: Fifos<Incoming>,
     /// The latest receipts, with their connections and sequence numbers. Those that are still on their way when
@@ -42,6 +44,8 @@ struct Connection {
 /// How far a connection has got with its oldest message.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 enum State {
+    /// It has no message.
+    Idle,
     /// The message has its share of the link.
     Receiving,
     /// The link has had time for the whole message, but the sender has not yet sent it all.
@@ -60,13 +64,20 @@ struct Incoming {
 }
 
 impl Ingress {
-    pub fn is_transferring(&self) -> bool {
-        !self.link.is_empty()
+    pub fn transfers(&self) -> usize {
+        self.link.len()
     }
 
     #[inline]
     pub fn next_timer(&self) -> Time {
         self.link.next_finish()
+    }
+
+    pub fn prefetch_tables(&self, bytes: usize) {
+        self.link.prefetch_all(bytes);
+        self.messages.prefetch_all(bytes);
+        prefetch_table(self.receipts.as_slices().0, bytes);
+        prefetch_map(&self.connections, bytes);
     }
 
     pub fn begin(
@@ -78,15 +89,16 @@ impl Ingress {
         outages: &Outages,
         cx: &Context<'_>,
     ) {
-        let connection = self.connections.entry(from).or_insert_with(|| {
-            let state = if outages.separate(cx.node, from.0) {
+        let idle = Connection { messages: Fifo::default(), state: State::Idle, is_tallied };
+        let connection = self.connections.entry(from).or_insert(idle);
+        if connection.state == State::Idle {
+            connection.state = if outages.separate(cx.node, from.0) {
                 State::Suspended { work_left: None }
             } else {
                 self.link.add(cx.now, from, time_on_link(bytes, cx));
                 State::Receiving
             };
-            Connection { messages: Fifo::default(), state, is_tallied }
-        });
+        }
         self.messages.push(&mut connection.messages, Incoming { trailer, bytes, has_ended: false });
     }
 
@@ -145,7 +157,7 @@ impl Ingress {
     /// Forgets how much has been received from or by `crashed`. Its connections must be suspended.
     pub fn lose_progress(&mut self, crashed: NodeId, own: NodeId) {
         for (&(src, _), connection) in &mut self.connections {
-            if crashed == own || crashed == src {
+            if (crashed == own || crashed == src) && connection.state != State::Idle {
                 connection.state = State::Suspended { work_left: None };
             }
         }
@@ -191,7 +203,10 @@ impl Ingress {
         let subscribers = std::mem::take(&mut oldest.trailer.subscribers);
         let trailer = MessageTrailer { subscribers, ..oldest.trailer };
         match (self.messages.oldest(connection.messages), connection.state) {
-            (None, _) => _ = self.connections.remove(&from),
+            (None, _) if cx.fabric.settings.nic.qps == QpCount::PerMessage => {
+                self.connections.remove(&from);
+            }
+            (None, _) => connection.state = State::Idle,
             (Some(_), State::Suspended { .. }) => {
                 connection.state = State::Suspended { work_left: None };
             }
@@ -205,10 +220,8 @@ impl Ingress {
 
     pub fn check_invariants(&self, is_peer: impl Fn(NodeId) -> bool) -> Checked {
         invariant!(
-            self.connections
-                .iter()
-                .all(|(from, it)| is_peer(from.0)
-                    && self.messages.iter(it.messages).next().is_some()),
+            self.connections.iter().all(|(from, it)| is_peer(from.0)
+                && self.messages.iter(it.messages).next().is_none() == (it.state == State::Idle)),
             "one of the scale-up connections to it is corrupt"
         );
         let receiving = in_order(&self.connections).filter(|(_, it)| it.state == State::Receiving);

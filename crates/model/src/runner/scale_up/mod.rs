@@ -31,6 +31,7 @@ mod ingress;
 
 use std::collections::BTreeMap;
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::WorkloadRunner;
@@ -41,6 +42,7 @@ use crate::fault::{Fault, FaultKind};
 use crate::ids::NodeId;
 use crate::invariants::{Checked, invariant};
 use crate::packet::{TransferEvent, TransferStep};
+use crate::prefetch::prefetch;
 use crate::timer_queue::TimerQueue;
 use crate::units::{Bytes, Duration, Time};
 use crate::workload::{Outcome, ReadyMessage, Role};
@@ -103,6 +105,18 @@ impl ScaleUpLink {
         self.egress.next_timer().min(self.ingress.next_timer()).min(self.changes.next_time())
     }
 
+    /// Returns how many transfers have a share of either direction.
+    #[inline]
+    pub fn transfers(&self) -> usize {
+        self.egress.transfers() + self.ingress.transfers()
+    }
+
+    /// Starts loading each table into the CPU cache that takes at most so many `bytes`.
+    pub fn prefetch_tables(&self, bytes: usize) {
+        self.egress.prefetch_tables(bytes);
+        self.ingress.prefetch_tables(bytes);
+    }
+
     /// Returns whether any message that this GPU has posted is unfinished.
     pub fn is_busy(&self) -> bool {
         self.egress.is_busy()
@@ -110,7 +124,7 @@ impl ScaleUpLink {
 
     /// Returns whether bytes are moving in either direction.
     pub fn is_transferring(&self) -> bool {
-        self.egress.is_transferring() || self.ingress.is_transferring()
+        self.transfers() > 0
     }
 
     /// Returns whether a GPU of the domain is out of service, or will be.
@@ -216,6 +230,7 @@ impl WorkloadRunner {
         self.scale_up_timer = self.scale_up.as_ref().map_or(Time::NEVER, |it| it.next_timer());
     }
 
+    #[inline(always)]
     pub(super) fn handle_transfer_event(&mut self, event: TransferEvent, cx: &mut Context<'_>) {
         let TransferEvent { from, qp, sequence, step } = event;
         let link = self.scale_up.as_mut().expect("only the hosts of a domain get its events");
@@ -245,6 +260,13 @@ impl WorkloadRunner {
 pub(super) fn stops_a_gpu(fault: &Fault, fabric: &Fabric) -> bool {
     matches!(fault.kind, FaultKind::Crash | FaultKind::Freeze | FaultKind::Isolate)
         && fabric.topology.domain_of(fault.node).is_some()
+}
+
+/// Starts loading a hash map into the CPU cache, unless it takes more than so many `bytes`.
+fn prefetch_map<K, V>(map: &FxHashMap<K, V>, bytes: usize) {
+    if map.capacity() * size_of::<(K, V)>() <= bytes {
+        map.keys().for_each(prefetch);
+    }
 }
 
 /// Iterates over the entries of a hash map by their keys, so that its own order affects nothing.

@@ -183,11 +183,25 @@ impl Participant {
         }
     }
 
+    /// Returns how many slices wait for their latency to pass.
+    #[inline]
+    pub fn timers(&self) -> usize {
+        if let Progress::Nccl(progress) = &self.progress { progress.timers() } else { 0 }
+    }
+
     /// Starts loading what the next event is likely to need into the CPU cache.
     #[inline]
     pub fn prefetch(&self) {
         if let Progress::Nccl(progress) = &self.progress {
             progress.prefetch();
+        }
+    }
+
+    /// Starts loading each table into the CPU cache that takes at most so many `bytes`.
+    #[inline]
+    pub fn prefetch_all(&self, bytes: usize) {
+        if let Progress::Nccl(progress) = &self.progress {
+            progress.prefetch_all(bytes);
         }
     }
 

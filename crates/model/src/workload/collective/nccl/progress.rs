@@ -16,7 +16,7 @@ use super::connections::{Inbound, Outbound};
 use super::dilation::Dilation;
 use super::pattern::{ConnectionId, Pattern, Steps};
 use super::transport::{Address, Leg, Transport};
-use crate::prefetch::prefetch;
+use crate::prefetch::{prefetch, prefetch_table};
 use crate::units::{Duration, Time};
 use crate::workload::collective::{Completion, CompletionKind, Launch, Remaining};
 use crate::workload::{CompletionStatus, Granularity, ReadyMessage, Role, SortedQueue};
@@ -211,11 +211,22 @@ impl Progress {
     }
 
     #[inline]
+    pub fn timers(&self) -> usize {
+        self.shared.timers.len()
+    }
+
+    #[inline]
     pub fn prefetch(&self) {
         self.shared.timers.prefetch();
         if self.thread_groups.len() <= MAX_PREFETCHED_GROUPS {
             self.thread_groups.iter().for_each(prefetch);
         }
+    }
+
+    #[inline]
+    pub fn prefetch_all(&self, bytes: usize) {
+        self.shared.timers.prefetch_all(bytes);
+        prefetch_table(&self.thread_groups, bytes);
     }
 
     /// Once `most` messages are listed, this takes time for each connection and not for each slice.
