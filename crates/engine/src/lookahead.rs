@@ -60,6 +60,14 @@ impl InputChannel {
     pub fn safe_time(&self, clock: Time) -> Time {
         clock.max(self.silent_until) + self.lookahead
     }
+
+    /// Returns those of the `channels` that give the same earliest [`Self::safe_time`] as all.
+    pub fn strictest(channels: impl Iterator<Item = Self>) -> Vec<Self> {
+        let mut channels = Vec::from_iter(channels);
+        channels.sort_by_key(|it| (it.lp, it.silent_until, it.lookahead));
+        channels.dedup_by_key(|it| (it.lp, it.silent_until));
+        channels
+    }
 }
 
 /// Returns a time before which no host sends a PFC frame. Only a slow receiver makes one do so, or a fault

@@ -86,9 +86,14 @@ impl Pool {
     /// Calls `job` once with each of the `tasks`, on so many `threads`, and returns when all calls have.
     /// A task's home is its number modulo `threads`. If a call panics, so does this, once the others have ended.
     pub fn run(&mut self, threads: usize, tasks: &[usize], job: &(dyn Fn(usize) + Sync)) {
+        self.run_each(threads, tasks.iter().copied(), job);
+    }
+
+    /// Does as [`Self::run`], for `tasks` that are in no list.
+    pub fn run_each(&mut self, threads: usize, tasks: impl Iterator<Item = usize>, job: Job<'_>) {
         let (shared, masks) = (&self.shared, &mut self.masks[..threads]);
         masks.fill(0);
-        for &task in tasks {
+        for task in tasks {
             assert!(task / threads < MAX_TASKS_PER_THREAD, "task {task} has no place in a queue");
             masks[task % threads] |= 1 << (task / threads);
         }
@@ -120,7 +125,7 @@ impl Pool {
             }
         }
         shared.work(0, threads);
-        while !poll(|| shared.unfinished.0.load(Acquire) == 0, WAITING_TIME, WAITING_TIME) {
+        while !spin_until(|| shared.unfinished.0.load(Acquire) == 0, WAITING_TIME, WAITING_TIME) {
             // A thread has a long task or has lost its core, which it may now take over.
             std::thread::sleep(WAITING_TIME / 8);
         }
@@ -144,7 +149,7 @@ impl Shared {
     fn help(&self, home: usize) {
         let queue = &self.queues[home];
         while !self.is_closed.load(Relaxed) {
-            if poll(|| queue.tasks.load(Acquire) != 0, POLLING_TIME, SPINNING_TIME) {
+            if spin_until(|| queue.tasks.load(Acquire) != 0, POLLING_TIME, SPINNING_TIME) {
                 self.work(home, queue.threads.load(Relaxed));
             } else {
                 queue.is_asleep.store(true, SeqCst);
@@ -189,7 +194,8 @@ impl Shared {
 }
 
 /// Returns whether the `condition` holds within the `timeout`. It yields once it has spun for `spinning_time`.
-fn poll(condition: impl Fn() -> bool, timeout: Duration, spinning_time: Duration) -> bool {
+#[inline(never)]
+fn spin_until(condition: impl Fn() -> bool, timeout: Duration, spinning_time: Duration) -> bool {
     let mut since = None;
     loop {
         for _ in 0..SPINS_BETWEEN_CLOCK_READS {

@@ -6,6 +6,7 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard, OnceLock};
+use std::time::Instant;
 
 use crossbeam_utils::CachePadded;
 use crossbeam_utils::atomic::AtomicCell;
@@ -38,6 +39,8 @@ struct Status {
     next_event: AtomicCell<Time>,
     /// The earliest arrival in the mail that it has sent.
     next_in_mail: AtomicCell<Time>,
+    /// The nanoseconds for which it ran.
+    busy_nanos: AtomicU64,
     /// A bit for each partition that it has sent mail.
     recipients: [AtomicU64; WORDS],
 }
@@ -53,6 +56,8 @@ pub(super) struct Channels {
     mailboxes: Vec<OnceLock<Box<[Mailbox; 2]>>>,
     /// Where each partition was when it last ran.
     positions: Vec<Position>,
+    /// The nanoseconds for which each partition has run. The owner may reduce them.
+    pub work: Vec<u64>,
     step: usize,
     /// For each word of [`Status::recipients`], the senders of the last step with their bits.
     senders: [Vec<(usize, u64)>; WORDS],
@@ -66,6 +71,7 @@ impl Channels {
             statuses: (0..partitions).map(|_| CachePadded::default()).collect(),
             mailboxes: (0..partitions * partitions).map(|_| OnceLock::new()).collect(),
             positions: vec![Position::default(); partitions],
+            work: vec![0; partitions],
             step: 0,
             senders: Default::default(),
             recipients: [0; WORDS],
@@ -75,6 +81,16 @@ impl Channels {
     /// Returns whether `partition` has mail, which it must collect in this step.
     pub fn has_mail(&self, partition: usize) -> bool {
         self.recipients[partition / 64] >> (partition % 64) & 1 == 1
+    }
+
+    /// Returns whether `partition`, which has no mail and will get nothing that is due before `safe_time`, has
+    /// no event before then. It then need not run, and its clocks count as that far.
+    pub fn pass_over(&mut self, partition: usize, safe_time: Time) -> bool {
+        let Position { clocks, next_event } = &mut self.positions[partition];
+        if *next_event >= safe_time {
+            *clocks = clocks.map(|clock| clock.max(safe_time));
+        }
+        *next_event >= safe_time
     }
 
     /// Gives the `scheduler` of `partition` all that it was sent in the last step.
@@ -98,8 +114,8 @@ impl Channels {
         mailboxes.for_each(|mailbox| scheduler.accept_mail(&mut mailbox.open()));
     }
 
-    /// Takes the mail of the `scheduler` of `partition`, and notes how far that has come.
-    pub fn publish(&self, partition: usize, scheduler: &mut Scheduler<'_>) {
+    /// Takes the mail of the `scheduler` of `partition`, and notes how far that has come since it `began`.
+    pub fn publish(&self, partition: usize, scheduler: &mut Scheduler<'_>, began: Instant) {
         let status = &self.statuses[partition];
         prefetch(status);
         scheduler.recipients().for_each(|to| prefetch(self.mailbox(partition, to, self.step)));
@@ -113,6 +129,7 @@ impl Channels {
         status.next_event.store(scheduler.next_event());
         status.next_in_mail.store(next_in_mail);
         status.recipients.iter().zip(recipients).for_each(|(word, bits)| word.store(bits, Relaxed));
+        status.busy_nanos.store(began.elapsed().as_nanos() as u64, Relaxed);
     }
 
     /// Ends a step in which these `partitions` have published, and returns the least position of all.
@@ -125,6 +142,7 @@ impl Channels {
             let status = &self.statuses[partition];
             let clocks = status.clocks.each_ref().map(AtomicCell::load);
             self.positions[partition] = Position { clocks, next_event: status.next_event.load() };
+            self.work[partition] += status.busy_nanos.load(Relaxed);
             least.next_event = least.next_event.min(status.next_in_mail.load());
             for (all, word) in self.recipients.iter_mut().zip(&status.recipients) {
                 *all |= word.load(Relaxed);

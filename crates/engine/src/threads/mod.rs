@@ -6,6 +6,7 @@
 
 mod channels;
 mod core_claim;
+mod homes;
 mod partitions;
 mod tuner;
 
