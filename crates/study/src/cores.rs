@@ -3,8 +3,9 @@
 //! Threads of one run must synchronise with each other and separate runs need not, so one core for
 //! each run is the most efficient. But 35 runs on 32 cores would then end with three runs on an
 //! otherwise idle machine. The remainder of three therefore goes first, on ten or eleven cores each,
-//! and the other runs follow as those cores become free. Once every run has started, cores that
-//! become free are offered to the runs that are still going.
+//! and the other runs follow as those cores become free. Runs that begin together divide the cores by their
+//! expected work, so that they end together. Once every run has started, cores that become free are offered to
+//! the runs that are still going.
 
 use std::num::NonZeroUsize;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -86,6 +87,17 @@ pub fn run_on_cores<Task: Sync, Done: Send, Failure: Send>(
     should_stop: &AtomicBool,
     work: impl Fn(&Task, &mut CoreAllocation<'_>) -> Result<Done, Failure> + Sync,
 ) -> Result<Vec<Done>, Failure> {
+    run_weighted_on_cores(tasks, &vec![1.0; tasks.len()], cores, should_stop, work)
+}
+
+/// Does as [`run_on_cores`], for tasks whose work is in proportion to these positive `weights`.
+pub fn run_weighted_on_cores<Task: Sync, Done: Send, Failure: Send>(
+    tasks: &[Task],
+    weights: &[f64],
+    cores: usize,
+    should_stop: &AtomicBool,
+    work: impl Fn(&Task, &mut CoreAllocation<'_>) -> Result<Done, Failure> + Sync,
+) -> Result<Vec<Done>, Failure> {
     let pool =
         &Pool { free: Mutex::new(cores), freed: Condvar::new(), spare: SpareCores::default() };
     let results = Mutex::new(Vec::new());
@@ -109,7 +121,7 @@ pub fn run_on_cores<Task: Sync, Done: Send, Failure: Send>(
             if should_stop.load(Ordering::Relaxed) {
                 break;
             }
-            let taken = share(position, tasks.len(), *free, cores);
+            let taken = share(position, weights, *free, cores);
             *free -= taken;
             drop(free);
             let own_pool =
@@ -138,10 +150,11 @@ pub fn run_on_cores<Task: Sync, Done: Send, Failure: Send>(
 }
 
 /// How many of the `free` cores the task at `position` takes.
-fn share(position: usize, tasks: usize, free: usize, cores: usize) -> usize {
-    let remainder = tasks % cores;
-    let group = if position < remainder { remainder } else { tasks };
-    free.div_ceil(group - position)
+fn share(position: usize, weights: &[f64], free: usize, cores: usize) -> usize {
+    let remainder = weights.len() % cores;
+    let rest = &weights[position..if position < remainder { remainder } else { weights.len() }];
+    let Some(most @ 2..) = (free + 1).checked_sub(rest.len()) else { return 1 };
+    ((free as f64 * rest[0] / rest.iter().sum::<f64>()).round() as usize).clamp(1, most)
 }
 
 #[cfg(test)]
@@ -162,14 +175,24 @@ mod tests {
 
     #[test]
     fn the_runs_that_would_be_left_over_go_first_on_all_the_cores() {
-        let mut free = 32;
-        let first = [0, 1, 2].map(|position| {
-            let taken = share(position, 35, free, 32);
-            free -= taken;
-            taken
-        });
-        assert_eq!(first, [11, 11, 10]);
-        assert_eq!(share(3, 35, 11, 32), 1);
+        assert_eq!(first_shares(&[1.0; 35]), [11, 11, 10]);
+        assert_eq!(share(3, &[1.0; 35], 11, 32), 1);
+    }
+
+    #[test]
+    fn runs_that_begin_together_get_cores_by_their_work_and_none_has_to_wait() {
+        assert_eq!(first_shares(&[1.0, 3.0].repeat(4)), [2, 6].repeat(4));
+        assert_eq!(first_shares(&[1000.0, 1.0, 1.0]), [30, 1, 1]);
+    }
+
+    /// Returns the cores of the tasks that begin at once on 32.
+    fn first_shares(weights: &[f64]) -> Vec<usize> {
+        let take = |free: &mut usize, position| {
+            let taken = (*free > 0).then(|| share(position, weights, *free, 32))?;
+            *free -= taken;
+            Some(taken)
+        };
+        (0..weights.len()).scan(32, take).collect()
     }
 
     #[test]

@@ -9,6 +9,7 @@
 //! - A job of the [`crate::LocalRunner`] loads its own scenario, and its result is stored by key.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -16,11 +17,14 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 
 use fabric_engine::{Placement, RunControl};
+use fabric_model::Census;
+use fabric_model::settings::Engine;
 use fabric_records::{Run, SoFar, run_dir};
 use fabric_scenario::Scenario;
 use itertools::Itertools;
+use rayon::prelude::*;
 
-use crate::cores::{CoreAllocation, most_runs_at_once, run_on_cores};
+use crate::cores::{CoreAllocation, most_runs_at_once, run_weighted_on_cores};
 use crate::{
     BatchControl, Error, PreparedRun, Progress, Recovery, RunCounts, RunProgress, RunStage,
 };
@@ -28,6 +32,9 @@ use crate::{
 /// A run's progress is reported in steps of at least this share of its payload. The engine offers
 /// it at every barrier, and all runs share one lock for their reports.
 const MIN_PROGRESS_STEP: f64 = 0.001;
+
+/// The transmission of an ACK takes this much longer than one of data, since a scheme acts on it.
+const EXTRA_COST_OF_AN_ACK: f64 = 0.6;
 
 /// How runs use this machine.
 #[derive(Clone)]
@@ -70,7 +77,7 @@ pub struct PlannedRun {
 }
 
 /// One run for the scheduler, with whatever has to happen before and after its simulation.
-pub(crate) trait Task: Sync {
+pub(crate) trait Task: Sync + Sized {
     type Output: Send;
 
     fn label(&self) -> &str;
@@ -85,6 +92,11 @@ pub(crate) trait Task: Sync {
     /// How many of the batch's runs this task stands for, since equal runs are done once.
     fn copies(&self) -> usize {
         1
+    }
+
+    /// The expected work of each of the `tasks` relative to the others, if that is known to differ.
+    fn weights(_tasks: &[Self]) -> Option<Vec<f64>> {
+        None
     }
 
     /// Does the task, and says at which stage its run ended. An error stops the whole batch.
@@ -144,45 +156,53 @@ impl Scheduler {
 
         let by_scheme = tasks.iter().counts_by(Task::label);
         let numbered = Vec::from_iter(tasks.iter().enumerate());
-        run_on_cores(&numbered, cores, control.should_stop, |&(id, task), allocation| {
-            let sent = Cell::new(0.0);
-            let report = |stage, so_far: Option<&SoFar>| {
-                // The lock is held during the call, so that reports arrive in order.
-                // If the callback has panicked, the batch is stopping and it is not called again.
-                let Ok(mut state) = state.lock() else { return };
-                state.advance(stage, task.copies(), &sent);
-                let run = RunProgress {
-                    id,
-                    scheme: task.label(),
-                    seed: task.seed(),
-                    stage,
-                    so_far,
-                    dir: task.dir(),
-                    runs_of_scheme: by_scheme[task.label()],
+        let weights = if tasks.len() < cores { T::weights(tasks) } else { None };
+        let weights = weights.unwrap_or_else(|| vec![1.0; tasks.len()]);
+        run_weighted_on_cores(
+            &numbered,
+            &weights,
+            cores,
+            control.should_stop,
+            |&(id, task), allocation| {
+                let sent = Cell::new(0.0);
+                let report = |stage, so_far: Option<&SoFar>| {
+                    // The lock is held during the call, so that reports arrive in order.
+                    // If the callback has panicked, the batch is stopping and it is not called again.
+                    let Ok(mut state) = state.lock() else { return };
+                    state.advance(stage, task.copies(), &sent);
+                    let run = RunProgress {
+                        id,
+                        scheme: task.label(),
+                        seed: task.seed(),
+                        stage,
+                        so_far,
+                        dir: task.dir(),
+                        runs_of_scheme: by_scheme[task.label()],
+                    };
+                    let progress = Progress::new(state.counts, state.partial_runs);
+                    (control.on_progress)(&Progress { run: Some(run), ..progress });
                 };
-                let progress = Progress::new(state.counts, state.partial_runs);
-                (control.on_progress)(&Progress { run: Some(run), ..progress });
-            };
-            let on_progress = &|share: f64| {
-                if (share - sent.get()).abs() >= MIN_PROGRESS_STEP {
-                    report(RunStage::Running(share), None);
-                }
-            };
-            let follower = &|it: &SoFar| report(RunStage::Running(it.share_done), Some(it));
-            report(RunStage::Started, None);
-            let should_stop = control.should_stop;
-            let mut slot = Slot {
-                scheduler: self,
-                allocation,
-                fills_cores,
-                on_progress,
-                follower,
-                should_stop,
-            };
-            let ended = task.execute(&mut slot);
-            report(ended.as_ref().map_or(RunStage::Failed, |&(_, stage)| stage), None);
-            ended.map(|(output, _)| output)
-        })
+                let on_progress = &|share: f64| {
+                    if (share - sent.get()).abs() >= MIN_PROGRESS_STEP {
+                        report(RunStage::Running(share), None);
+                    }
+                };
+                let follower = &|it: &SoFar| report(RunStage::Running(it.share_done), Some(it));
+                report(RunStage::Started, None);
+                let should_stop = control.should_stop;
+                let mut slot = Slot {
+                    scheduler: self,
+                    allocation,
+                    fills_cores,
+                    on_progress,
+                    follower,
+                    should_stop,
+                };
+                let ended = task.execute(&mut slot);
+                report(ended.as_ref().map_or(RunStage::Failed, |&(_, stage)| stage), None);
+                ended.map(|(output, _)| output)
+            },
+        )
     }
 }
 
@@ -269,6 +289,26 @@ impl Task for PlannedRun {
 
     fn dir(&self) -> Option<&Path> {
         Some(&self.dir)
+    }
+
+    /// A scheme that has every packet acknowledged takes up to three times as long as one that does not.
+    fn weights(runs: &[Self]) -> Option<Vec<f64>> {
+        let of_labels = BTreeMap::from_iter(runs.iter().rev().map(|run| (&run.label, run)));
+        let has_packets =
+            |run: &&Self| run.scenario.engine(&run.label).is_ok_and(|it| it == Engine::Packet);
+        if of_labels.len() < 2 || !of_labels.values().all(has_packets) {
+            return None;
+        }
+        let weigh = |(label, run): (_, &Self)| {
+            let census = Census::until_stopped(&run.scenario.build(&run.label, run.seed).ok()?);
+            Some((
+                label,
+                1.0 + census.link_transmissions + census.ack_transmissions * EXTRA_COST_OF_AN_ACK,
+            ))
+        };
+        let weights: BTreeMap<_, _> =
+            of_labels.into_par_iter().map(weigh).collect::<Option<_>>()?;
+        Some(runs.iter().map(|run| weights[&run.label]).collect())
     }
 
     fn execute(&self, slot: &mut Slot<'_, '_>) -> Result<(Run, RunStage), Error> {
