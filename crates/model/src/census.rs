@@ -12,7 +12,7 @@ use crate::ids::NodeId;
 use crate::path_lengths::{LeafDistances, PathLength};
 use crate::random::Random;
 use crate::units::{Bytes, Duration, Time};
-use crate::workload::job::{Job, OpKind};
+use crate::workload::job::{Job, OpKind, PlannedCall};
 use crate::workload::{
     Background, Communicator, Load, LoadKind, Plan, Reads, Storage, WriteStarts, Writes,
 };
@@ -61,6 +61,7 @@ struct Batch {
 struct Counter<'a> {
     experiment: &'a Experiment,
     distances: &'a LeafDistances,
+    stop: Time,
     random: Random,
     total: Census,
 }
@@ -72,7 +73,7 @@ impl Census {
     }
 
     /// Estimates what `experiment` will send by its `until`. A load that waits for its own messages is taken
-    /// to keep its hosts' NICs busy, so the counts may be well above the truth.
+    /// to meet no congestion, so the counts may be above the truth.
     pub fn until_stopped(experiment: &Experiment) -> Self {
         Self::up_to(experiment, experiment.fabric.settings.stop_time())
     }
@@ -84,7 +85,7 @@ impl Census {
             None => &LeafDistances::new(&fabric.topology, |_| ONE_LINK),
         };
         let random = Random::new(0, "census", 0);
-        let mut counter = Counter { experiment, distances, random, total: Self::default() };
+        let mut counter = Counter { experiment, distances, stop, random, total: Self::default() };
         for load in &fabric.loads {
             let before = counter.total;
             counter.add_load(load);
@@ -234,14 +235,18 @@ impl Counter<'_> {
     }
 
     fn add_job(&mut self, load: &Load, job: &Job) {
-        let iterations = f64::from(job.iterations);
-        let calls = job.planned_calls();
-        self.add_calls(
-            calls.map(|it| (it.communicator, it.plan, f64::from(it.count) * iterations)),
-        );
+        let shares = match self.stop {
+            Time::NEVER => Vec::new(),
+            stop => job.shares_sent_by(stop, load, &self.experiment.fabric.topology),
+        };
+        let share = |traffic: u32| shares.get(traffic as usize).copied().unwrap_or(1.0);
+        let times = |it: &PlannedCall<'_>| {
+            f64::from(it.count) * f64::from(job.iterations) * share(it.traffic)
+        };
+        self.add_calls(job.planned_calls().map(|it| (it.communicator, it.plan, times(&it))));
         for (rank, op, _) in job.writes() {
             if let OpKind::Write { bytes, every, .. } = op.kind {
-                let times = f64::from(job.iterations / every);
+                let times = f64::from(job.iterations / every) * share(op.traffic);
                 let offset = job.storage().offset_of(rank);
                 self.add_write(load.hosts[rank as usize], offset, bytes, job.storage(), times);
                 self.total.queue_pairs += job.storage().hosts_per_write() as f64;

@@ -115,6 +115,20 @@ fn the_census_of_a_stopped_run_counts_what_it_sends_by_then() {
 }
 
 #[test]
+fn the_census_of_a_stopped_job_allows_for_its_computation_and_its_pipeline() {
+    for until in ["until=2ms", "until=5ms", "until=20ms"] {
+        let test_dir = TestDir::new();
+        test_dir.call(&format!("run experts --set {until} --out out --threads 1"));
+        let (scenario, sets) = (Some("experts".into()), vec![until.into()]);
+        let request = Request { scenario, sets, ..Request::default() };
+        let experiment = Scenario::load(&request).unwrap().build("dcqcn", 1).unwrap();
+        let sent = test_dir.run_folder("out", "dcqcn", 1).summary()["link_transmissions"].as_f64();
+        let ratio = Census::until_stopped(&experiment).link_transmissions / sent.unwrap();
+        assert!((0.5..2.0).contains(&ratio), "{ratio} for {until}");
+    }
+}
+
+#[test]
 fn a_run_that_cannot_fit_in_memory_is_refused_before_it_starts() {
     let test_dir = TestDir::new();
     let run = |memory: &str| {

@@ -163,7 +163,6 @@ mod tests {
 
     use super::*;
 
-    /// Journal 293 has the runs' CPU seconds, and journal 750 their peaks in megabytes.
     #[test]
     fn a_run_is_expected_to_take_only_as_long_as_its_until_allows() {
         let seconds = |sets: &[&str]| {
@@ -180,6 +179,7 @@ mod tests {
         assert!(seconds(&["until=250us"]) < whole / 100.0);
     }
 
+    /// Journal 293 has the runs' CPU seconds, and journal 750 their peaks in megabytes.
     #[test]
     fn each_engines_time_and_memory_are_near_what_was_measured() {
         for (name, engine, seconds, megabytes) in [

@@ -13,6 +13,7 @@ mod numbering;
 mod program;
 #[cfg(test)]
 mod tests;
+mod timeline;
 
 use std::ops::Range;
 use std::sync::Arc;
