@@ -9,6 +9,7 @@ use crate::fabric::Fabric;
 use crate::ids::NodeId;
 use crate::invalid::{Invalid, require};
 use crate::latency::Latency;
+use crate::path_lengths::PathCache;
 use crate::round_trips::{RoundTrips, UnloadedPaths};
 use crate::schemes::{AnyScheme, Needs};
 use crate::settings::{AckEvery, Settings, WindowCounts};
@@ -37,6 +38,16 @@ pub(crate) fn is_condensed(loads: &[Load], settings: &Settings) -> bool {
         > most.unwrap_or(crate::settings::RecordSettings::DEFAULT_MAX_SLICE_ROWS)
 }
 
+fn validate(topology: &Topology, settings: &Settings, scheme: &AnyScheme) -> Result<(), Invalid> {
+    settings.validate()?;
+    let is_numbered = topology.node_count() <= NodeId::LIMIT as usize;
+    require(is_numbered, "topology", "one of at most 16,777,216 hosts and switches")?;
+    scheme.validate().map_err(|mut invalid| {
+        invalid.keys.iter_mut().for_each(|key| key.insert_str(0, "scheme."));
+        invalid
+    })
+}
+
 impl Experiment {
     /// Validates the parts of a run and assembles them. In an error, the keys of the scheme's
     /// parameters start with `scheme.`.
@@ -47,13 +58,19 @@ impl Experiment {
         traffic: Traffic,
         seed: u64,
     ) -> Result<Self, Invalid> {
-        settings.validate()?;
-        let is_numbered = topology.node_count() <= NodeId::LIMIT as usize;
-        require(is_numbered, "topology", "one of at most 16,777,216 hosts and switches")?;
-        scheme.validate().map_err(|mut invalid| {
-            invalid.keys.iter_mut().for_each(|key| key.insert_str(0, "scheme."));
-            invalid
-        })?;
+        Self::with_cache(topology, settings, scheme, traffic, seed, &PathCache::default())
+    }
+
+    /// Does as [`Self::new`], with the lengths of the `paths` that an earlier call has found.
+    pub fn with_cache(
+        topology: Topology,
+        settings: Settings,
+        scheme: AnyScheme,
+        traffic: Traffic,
+        seed: u64,
+        paths: &PathCache,
+    ) -> Result<Self, Invalid> {
+        validate(&topology, &settings, &scheme)?;
         let sizes = &settings.packet;
         let telemetry = match scheme.needs(Duration::ZERO) {
             Needs { telemetry: false, .. } => Bytes::ZERO,
@@ -64,7 +81,8 @@ impl Experiment {
             (sizes.header + sizes.timestamp + telemetry, sizes.ack + telemetry);
         let frames = (data_header, ack_frame);
         let round_trips = RoundTrips { topology: &topology, settings: &settings, frames };
-        let leaf_distances = settings.nic.base_rtt_per_qp.then(|| round_trips.leaf_distances());
+        let leaf_distances =
+            settings.nic.base_rtt_per_qp.then(|| round_trips.leaf_distances(paths));
         let used = round_trips.used_by(&traffic, leaf_distances.as_ref());
         let UnloadedPaths { base_rtt, has_link_loss } = round_trips.of(used);
         let needs = scheme.needs(base_rtt);

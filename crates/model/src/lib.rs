@@ -161,6 +161,7 @@ pub use invariants::CheckDepth;
 pub use latency::Latency;
 pub use nic::Forecast;
 pub use node::{ComingRun, Node};
+pub use path_lengths::PathCache;
 pub use prefetch::{prefetch, prefetch_start};
 pub use round_trips::UnloadedPaths;
 pub use runner::WorkloadRunner;

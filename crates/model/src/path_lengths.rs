@@ -6,6 +6,7 @@
 //! classes that have hosts.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
@@ -67,12 +68,29 @@ pub(crate) struct LeafDistances {
     classes: Vec<u32>,
     /// For each class with a leaf, the way to every such class that it can reach. Its entry for
     /// itself is the way between two of its switches.
-    rows: Vec<Row>,
+    rows: Arc<[Row]>,
 }
+
+/// Keeps the first search of a fabric's paths, which takes a tenth of a second for 16,384 hosts. A scenario is built
+/// many times, and each build that has the same links then shares that result.
+#[derive(Debug, Default)]
+pub struct PathCache(OnceLock<(Classes, Arc<[Row]>)>);
+
+/// The links of each class, and whether it has a leaf.
+type Classes = (Vec<Row>, Vec<bool>);
 
 impl LeafDistances {
     /// Searches `topology`, in which `length_of` measures a link.
     pub fn new(topology: &Topology, length_of: impl Fn(LinkProperties) -> PathLength) -> Self {
+        Self::cached(topology, length_of, &PathCache::default())
+    }
+
+    /// Does as [`Self::new`], unless the `cache` has the result.
+    pub fn cached(
+        topology: &Topology,
+        length_of: impl Fn(LinkProperties) -> PathLength,
+        cache: &PathCache,
+    ) -> Self {
         let mut classes = vec![0; topology.node_count()];
         let (mut by_neighbours, mut has_leaf) = (BTreeMap::new(), Vec::new());
         for switch in topology.nodes().filter(|&node| !topology.is_host(node)) {
@@ -94,7 +112,10 @@ impl LeafDistances {
         }
         let row =
             |class| if has_leaf[class] { search(class, &links, &has_leaf) } else { Row::new() };
-        Self { classes, rows: (0..links.len()).map(row).collect() }
+        let rows = || (0..links.len()).map(row).collect();
+        let (key, known) = cache.0.get_or_init(|| ((links.clone(), has_leaf.clone()), rows()));
+        let is_known = (&key.0, &key.1) == (&links, &has_leaf);
+        Self { classes, rows: if is_known { known.clone() } else { rows() } }
     }
 
     /// Returns the class of a switch.
@@ -190,6 +211,19 @@ mod tests {
             Some(length_of(link.cable).then(by_routing(link.peer, dst, topology)?))
         };
         ports.into_iter().filter_map(via).reduce(PathLength::union)
+    }
+
+    #[test]
+    fn a_cache_serves_only_the_links_that_it_was_made_for() {
+        let is_switch = [false, false, true, true];
+        let with =
+            |micros| Topology::new(&is_switch, &[link(0, 2, 1), link(1, 3, 1), link(2, 3, micros)]);
+        let cache = PathCache::default();
+        let [first, other, again] =
+            [1, 2, 1].map(|it| LeafDistances::cached(&with(it), length_of, &cache));
+        assert!(Arc::ptr_eq(&first.rows, &again.rows));
+        assert_eq!(other, LeafDistances::new(&with(2), length_of));
+        assert_ne!(other, first);
     }
 
     #[test]

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 
 use crate::ids::NodeId;
 use crate::latency::Latency;
-use crate::path_lengths::{LeafDistances, PathLength};
+use crate::path_lengths::{LeafDistances, PathCache, PathLength};
 use crate::settings::Settings;
 use crate::topology::{LinkProperties, Paths, Topology};
 use crate::units::{Bytes, Duration};
@@ -36,8 +36,8 @@ pub(crate) struct RoundTrips<'a> {
 
 impl RoundTrips<'_> {
     /// Searches the fabric, for the methods that take its result.
-    pub fn leaf_distances(self) -> LeafDistances {
-        LeafDistances::new(self.topology, |cable| self.length_of(cable))
+    pub fn leaf_distances(self, cache: &PathCache) -> LeafDistances {
+        LeafDistances::cached(self.topology, |cable| self.length_of(cable), cache)
     }
 
     /// Returns the length of the paths from `src` to `dst`, or `None` if nothing joins them.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use fabric_model::PathCache;
 use fabric_model::ecn::EcnTable;
 use fabric_model::ids::Priority;
 use fabric_model::invalid::Invalid;
@@ -28,6 +29,7 @@ pub(crate) struct Variant {
     pub settings: Settings,
     /// What the user set, with this scheme's parameters directly under `scheme`.
     written: TomlNode,
+    paths: PathCache,
 }
 
 impl Variant {
@@ -98,7 +100,7 @@ impl Variant {
         written.merge(&parameters.under("scheme"))?;
         // Defaults that cannot work together have only the topology to blame.
         written.location = root.location_of("topology").clone();
-        Ok(Self { label: label.to_owned(), scheme, settings, written })
+        Ok(Self { label: label.to_owned(), scheme, settings, written, paths: PathCache::default() })
     }
 
     /// Returns whether the user has set `key`, directly or by naming a preset.
@@ -140,7 +142,8 @@ impl Variant {
         traffic: Traffic,
         seed: u64,
     ) -> Result<Experiment, Error> {
-        Experiment::new(topology.clone(), self.settings.clone(), self.scheme.clone(), traffic, seed)
+        let (settings, scheme) = (self.settings.clone(), self.scheme.clone());
+        Experiment::with_cache(topology.clone(), settings, scheme, traffic, seed, &self.paths)
             .map_err(|invalid| self.written.locate_error(invalid))
     }
 
