@@ -227,11 +227,11 @@ fn the_report_the_pages_and_the_library_show_a_runs_figures_until_it_is_killed()
 
 #[test]
 fn a_scheme_that_has_ended_is_printed_while_another_goes_on() {
-    // The second scheme is as fast on the wire, but has 64 times as many packets.
+    // The second scheme is as fast on the wire, but has 64 times as many packets, which take minutes.
     let slow = "[scheme.slow]\nbase = 'dcqcn'\nset.packet.payload = '64B'\n[requirements]\nread_p99 = 'under 1ms'";
     let test_dir = TestDir::with_scenario(&format!("{INCAST}{slow}"));
     let run = test_dir
-        .start("run scenario.toml --scheme hpcc,slow --set reads.0.bytes=8GB --threads 1 --out o");
+        .start("run scenario.toml --scheme hpcc,slow --set reads.0.bytes=4GB --threads 1 --out o");
     let printed =
         wait_for("its figures", || Some(run.complained()).filter(|it| it.contains("time paused")));
     assert!(printed.contains("hpcc has ended on seed 1."), "{printed}");

@@ -11,7 +11,8 @@ use std::time::Duration;
 use fabric_bench::verdict::before_after::ComparedRun;
 use fabric_bench::{Run, RunProgress, RunStage};
 
-/// The verdict will measure each run again, so that is done now only if the verdict is at least this far off.
+/// The verdict will measure each run again, so that is done now only if the verdict seems this far off, or has
+/// kept the user waiting for so long.
 const MIN_TIME_LEFT: Duration = Duration::from_secs(10);
 
 /// Runs go seed by seed, so all schemes may end late. A run that has taken this long is shown without waiting for the rest.
@@ -22,6 +23,9 @@ pub struct EndedSchemes {
     /// When each run under way began, by its id.
     starts: HashMap<usize, Duration>,
     by_scheme: HashMap<String, Ended>,
+    /// The folders of each scheme that may be printed, and since when the first has waited.
+    due: Vec<Vec<PathBuf>>,
+    due_since: Option<Duration>,
     should_stop: Arc<AtomicBool>,
     /// The thread, and the channel for a scheme's new runs. Without a thread, nothing is printed.
     printer: Option<(JoinHandle<()>, Sender<Vec<PathBuf>>)>,
@@ -40,8 +44,16 @@ struct Ended {
 
 impl EndedSchemes {
     pub fn new(print: impl Fn(&str) + Send + 'static) -> Self {
-        let (starts, by_scheme, should_stop) = Default::default();
-        Self { starts, by_scheme, should_stop, printer: None, print: Some(Box::new(print)) }
+        let (starts, by_scheme, due, due_since, should_stop) = Default::default();
+        Self {
+            starts,
+            by_scheme,
+            due,
+            due_since,
+            should_stop,
+            printer: None,
+            print: Some(Box::new(print)),
+        }
     }
 
     pub fn begin_batch(&mut self) {
@@ -52,22 +64,29 @@ impl EndedSchemes {
         self.starts.insert(run.id, now);
     }
 
-    /// Notes that a `run` has ended, in a batch that has so much time `left`.
-    pub fn note_end(&mut self, run: &RunProgress<'_>, now: Duration, left: Option<Duration>) {
+    pub fn note_end(&mut self, run: &RunProgress<'_>, now: Duration) {
         let took = now - self.starts.remove(&run.id).unwrap_or(now);
         let ended = self.by_scheme.entry(run.scheme.to_owned()).or_default();
         ended.in_batch += 1;
         let Some(dir) = run.dir.filter(|_| run.stage == RunStage::Done) else { return };
         ended.unprinted.push(dir.to_owned());
-        if (ended.in_batch == run.runs_of_scheme || took >= LONG_RUN) && left >= Some(MIN_TIME_LEFT)
-        {
-            let dirs = std::mem::take(&mut ended.unprinted);
-            if let Some(print) = self.print.take() {
-                self.printer = start_printer(print, self.should_stop.clone());
-            }
-            if let Some((_, folders)) = &self.printer {
-                _ = folders.send(dirs);
-            }
+        if ended.in_batch == run.runs_of_scheme || took >= LONG_RUN {
+            self.due.push(std::mem::take(&mut ended.unprinted));
+            self.due_since.get_or_insert(now);
+        }
+    }
+
+    /// Has the schemes that have ended printed, if that is worth while in a batch with so much time `left`.
+    pub fn print_if_due(&mut self, now: Duration, left: Option<Duration>) {
+        let is_due = |since: &mut Duration| left.max(Some(now - *since)) >= Some(MIN_TIME_LEFT);
+        if self.due_since.take_if(is_due).is_none() {
+            return;
+        }
+        if let Some(print) = self.print.take() {
+            self.printer = start_printer(print, self.should_stop.clone());
+        }
+        if let Some((_, folders)) = &self.printer {
+            self.due.drain(..).for_each(|dirs| _ = folders.send(dirs));
         }
     }
 }

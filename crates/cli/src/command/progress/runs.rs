@@ -75,9 +75,10 @@ impl RunBars {
             }
             RunStage::Done | RunStage::Failed | RunStage::Interrupted => {
                 self.by_id.remove(&run.id);
-                self.ended.note_end(&run, now, left);
+                self.ended.note_end(&run, now);
             }
         }
+        self.ended.print_if_due(now, left);
     }
 
     fn add(&self, name: String) -> ProgressBar {
