@@ -1,7 +1,6 @@
 //! A device's view of the world while it handles an event: the fabric's configuration, the
 //! simulated time, and the outbox that takes its output.
 
-use crate::descriptor::Descriptor;
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId, Priority, QpId};
 use crate::inboxes::Inboxes;
@@ -56,13 +55,6 @@ impl Outbox {
     pub fn record_tally(&mut self) {
         self.records.extend(self.tally.as_mut().and_then(Tally::take));
     }
-
-    /// Adds a `frame` that arrives `at` this time on a port of another node.
-    #[cold]
-    #[inline(never)]
-    pub(crate) fn add_frame(&mut self, at: Time, (node, port): (NodeId, PortId), frame: Frame) {
-        self.arrivals.push(Arrival { at, node, port, frame });
-    }
 }
 
 impl Context<'_> {
@@ -106,14 +98,6 @@ impl Context<'_> {
     /// Returns whether PFC protects `priority`. It always protects the escape class.
     pub fn is_lossless(&self, priority: Priority) -> bool {
         self.fabric.settings.priorities.lossless.contains(priority) || priority == Priority::ESCAPE
-    }
-
-    /// Has `packet` arrive `at` this time on a port of another node.
-    #[inline(always)]
-    pub fn send_packet(&mut self, at: Time, to: (NodeId, PortId), packet: Descriptor) {
-        if let Err(packet) = self.out.inboxes.put_packet(at, to, packet) {
-            self.out.add_frame(at, to, Frame::Packet(packet.open()));
-        }
     }
 
     /// Sends `event` to another host. It crosses no link, and arrives after a fixed delay.

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{NodeId, Priority, QpId};
 use crate::packet::{Kind, Packet, PacketExt};
+use crate::random::mix;
+use crate::telemetry::Telemetry;
 use crate::units::Bytes;
 
 const SRC_SHIFT: u32 = 40;
@@ -18,6 +20,7 @@ const TTL_SHIFT: u32 = 16;
 const CLASS_SHIFT: u32 = 24;
 const PRIORITY_BITS: u8 = 0xf;
 const IS_SPECIAL: u8 = 0x10;
+const IS_OR_WAS_DATA: u64 = 1 << 29;
 const IS_DATA: u64 = 1 << 30;
 const COUNTS_AS_TRANSMISSION: u64 = 1 << 31;
 const QP_SHIFT: u32 = 32;
@@ -34,18 +37,32 @@ pub(crate) struct Descriptor {
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Header {
     flow: Flow,
-    /// From the low bits up: the frame's size, the TTL, the class, two flags and the QP.
+    /// From the low bits up: the frame's size, the TTL, the class, three flags and the QP.
     rest: u64,
 }
 
 /// A packet's source, destination and entropy, in the form that the ECMP hash takes.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct Flow(pub u64);
+pub(crate) struct Flow(u64);
 
 /// A packet's priority, and whether it is *special*: urgent, or a probe. One comparison of classes thus tells
 /// whether a port can treat a packet in its usual way.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Class(u8);
+
+/// A sender, its QP and a priority.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Connection(pub u64);
+
+impl Connection {
+    /// The connection of no packet.
+    pub const NONE: Self = Self(u64::MAX);
+
+    pub fn parts(self) -> (NodeId, QpId, Priority) {
+        let (qp, priority) = (self.0 >> (QP_SHIFT - CLASS_SHIFT), self.0 as u8 & PRIORITY_BITS);
+        (Flow(self.0).src(), QpId(qp as u32), Priority::of_class(priority))
+    }
+}
 
 impl Class {
     /// The class of no packet.
@@ -76,6 +93,12 @@ impl Flow {
     pub fn entropy(self) -> u16 {
         self.0 as u16
     }
+
+    /// Returns the flow's ECMP hash at a switch with this `key`.
+    #[inline(always)]
+    pub fn seeded_hash(self, key: u64) -> u32 {
+        mix(self.0 ^ key) as u32
+    }
 }
 
 impl Header {
@@ -85,7 +108,8 @@ impl Header {
         let is_special = !packet.is_routine && packet.ext.as_deref().is_some_and(is_special);
         let class = u8::from(packet.priority) | if is_special { IS_SPECIAL } else { 0 };
         let flags = match packet.kind {
-            Kind::Data => IS_DATA | COUNTS_AS_TRANSMISSION,
+            Kind::Data => IS_DATA | IS_OR_WAS_DATA | COUNTS_AS_TRANSMISSION,
+            Kind::Trimmed => IS_OR_WAS_DATA | COUNTS_AS_TRANSMISSION,
             kind if kind.is_control() => 0,
             _ => COUNTS_AS_TRANSMISSION,
         };
@@ -123,7 +147,22 @@ impl Header {
     /// Takes one off the TTL, unless it is zero.
     #[inline(always)]
     pub fn count_hop(&mut self) {
-        self.rest -= u64::from(self.ttl() > 0) << TTL_SHIFT;
+        if self.ttl() > 0 {
+            self.spend_hop();
+        }
+    }
+
+    /// Takes one off a TTL that is not zero.
+    #[inline(always)]
+    pub fn spend_hop(&mut self) {
+        self.rest -= 1 << TTL_SHIFT;
+    }
+
+    /// Returns the sender, its QP and the priority in one word, which orders them in that way.
+    #[inline(always)]
+    pub fn connection(self) -> Connection {
+        let qp_and_priority = self.rest >> CLASS_SHIFT & !u64::from(!PRIORITY_BITS);
+        Connection(self.flow.0 >> SRC_SHIFT << SRC_SHIFT | qp_and_priority)
     }
 
     #[inline(always)]
@@ -134,6 +173,15 @@ impl Header {
     #[inline(always)]
     pub fn priority(self) -> Priority {
         Priority::of_class(self.class().0 & PRIORITY_BITS)
+    }
+
+    /// Whether the packet has this `priority`, is not special, and will have a TTL left after this hop.
+    #[inline(always)]
+    pub fn is_ordinary(self, priority: Priority) -> bool {
+        // The class is just above the TTL, so one comparison tests both.
+        let (least, both) =
+            (u32::from(Class::ordinary(priority).0) << 8 | 2, self.rest as u32 >> TTL_SHIFT);
+        (both & (u32::from(PRIORITY_BITS | IS_SPECIAL) << 8 | 0xff)).wrapping_sub(least) < 254
     }
 
     /// Whether the packet is urgent, or a probe.
@@ -148,6 +196,11 @@ impl Header {
         self.rest & IS_DATA != 0
     }
 
+    /// Whether the packet is of [`Kind::Data`], or was before it was trimmed.
+    pub fn is_or_was_data(self) -> bool {
+        self.rest & IS_OR_WAS_DATA != 0
+    }
+
     /// Whether the packet counts among a run's link transmissions. See [`Kind::is_control`].
     #[inline(always)]
     pub fn counts_as_transmission(self) -> bool {
@@ -156,6 +209,17 @@ impl Header {
 }
 
 impl Descriptor {
+    /// Puts together what [`Self::into_parts`] gave.
+    #[inline(always)]
+    pub fn from_parts(header: Header, packet: Box<Packet>) -> Self {
+        Self { header, packet }
+    }
+
+    #[inline(always)]
+    pub fn into_parts(self) -> (Header, Box<Packet>) {
+        (self.header, self.packet)
+    }
+
     /// Returns the packet, with its TTL up to date.
     #[inline(always)]
     pub fn open(self) -> Box<Packet> {
@@ -179,7 +243,7 @@ impl Descriptor {
     }
 
     #[inline(always)]
-    pub fn telemetry_mut(&mut self) -> Option<&mut crate::telemetry::Telemetry> {
+    pub fn telemetry_mut(&mut self) -> Option<&mut Telemetry> {
         self.packet.telemetry.as_deref_mut()
     }
 }

@@ -19,8 +19,6 @@ pub(crate) trait Device {
     /// path also tells the caller whether it needs to call [`Self::next_timer`] again.
     fn receive_packet(&mut self, port: PortId, packet: Box<Packet>, cx: &mut Context<'_>)
     -> Timers;
-    /// Starts loading what the handling of `packet` needs into the CPU cache.
-    fn prefetch_for_packet(&self, packet: &Packet);
     /// Returns when the device's earliest timer expires, or [`Time::NEVER`] if it has none.
     fn next_timer(&self) -> Time;
     /// Handles at least one of the timers that expire at `cx.now`, which equals

@@ -10,10 +10,10 @@ mod opener;
 mod tracer;
 
 use crate::context::Context;
+use crate::descriptor::{self, Flow};
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId};
-use crate::packet::{Kind, Packet};
-use crate::random::{Random, mix};
+use crate::random::Random;
 use crate::settings::Hash;
 
 pub(crate) use entropy::{EntropyPicker, QpIdentity, QpPath};
@@ -59,10 +59,9 @@ struct Header {
 impl Hash {
     /// Returns the ECMP hash of `packet` at the current switch, whose hash key is `key`.
     #[inline(always)]
-    pub(crate) fn of(self, packet: &Packet, key: u64, cx: &Context<'_>) -> u32 {
-        let Packet { src, dst, entropy, kind, .. } = *packet;
-        let is_data = matches!(kind, Kind::Data | Kind::Trimmed);
-        let header = Header { src, dst, entropy, is_data };
+    pub(crate) fn of(self, packet: descriptor::Header, key: u64, cx: &Context<'_>) -> u32 {
+        let (flow, is_data) = (packet.flow(), packet.is_or_was_data());
+        let header = Header { src: flow.src(), dst: flow.dst(), entropy: flow.entropy(), is_data };
         self.of_header(header, key, cx.node, cx.fabric)
     }
 
@@ -70,10 +69,7 @@ impl Hash {
     fn of_header(self, header: Header, key: u64, switch: NodeId, fabric: &Fabric) -> u32 {
         let Header { src, dst, entropy, is_data } = header;
         match self {
-            Self::Seeded => {
-                let flow = u64::from(src.0) << 40 ^ u64::from(dst.0) << 16 ^ u64::from(entropy);
-                mix(flow ^ key) as u32
-            }
+            Self::Seeded => Flow::new(src, dst, entropy).seeded_hash(key),
             Self::Murmur3 => {
                 let ports = u32::from(entropy) | u32::from(destination_port(fabric.seed)) << 16;
                 let ports = if is_data { ports } else { ports.rotate_left(16) };

@@ -227,8 +227,6 @@ impl Device for Host {
         Timers::MayHaveChanged
     }
 
-    fn prefetch_for_packet(&self, _: &Packet) {}
-
     #[inline(always)]
     fn next_timer(&self) -> Time {
         self.nic.next_timer()

@@ -223,7 +223,12 @@ impl PrioritySet {
 
     /// The members, lowest first.
     pub fn iter(self) -> impl Iterator<Item = Priority> + Clone {
-        (0..Priority::CLASSES as u8).map(Priority).filter(move |&priority| self.contains(priority))
+        let mut rest = self.0 & Self::ALL.0;
+        std::iter::from_fn(move || {
+            let lowest = std::num::NonZero::new(rest)?.trailing_zeros();
+            rest &= rest - 1;
+            Some(Priority(lowest as u8))
+        })
     }
 }
 

@@ -1,37 +1,61 @@
 //! The packets that are on their way to the nodes of one engine, with an inbox for each node.
 //!
-//! A port puts a packet straight into its peer's inbox, as an entry of two words. That entry has room only
-//! for the low bits of a time, a node and a port. Whatever does not fit, and whatever is not a packet,
-//! travels as an [`Arrival`] instead. `journal/320-inboxes-of-two-words.md` has the measurements.
+//! A port puts a packet's descriptor straight into its peer's inbox, with one word for the time, the node and the
+//! port. Whatever does not fit that word, and whatever is not a packet, travels as an [`Arrival`] instead.
+//! `journal/320-inboxes-of-two-words.md` and `journal/1100-a-switch-that-forwards-descriptors.md` have the measurements.
 
+mod sorter;
+
+use std::hint::select_unpredictable;
 use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
 
 use crate::descriptor::{Descriptor, Header};
 use crate::ids::{NodeId, PortId};
 use crate::packet::{Arrival, Frame, Packet};
-use crate::prefetch::{prefetch_beyond, prefetch_optional};
+use crate::prefetch::{prefetch_beyond, prefetch_optional, prefetch_parts};
+use crate::telemetry::Telemetry;
 use crate::units::{Duration, Time};
+pub use sorter::Sorter;
+pub(crate) use sorter::{Key, Origin};
 
 const TIME_SHIFT: u32 = 32;
-const MAX_PORT: u16 = (1 << InboxEntry::PORT_BITS) - 1;
-const MAX_NODES: usize = 1 << (TIME_SHIFT - InboxEntry::PORT_BITS);
+/// Inboxes take only the packets that are due within so many picoseconds of their base. That leaves room for an [`Origin`].
+const REACH: u64 = 1 << (TIME_SHIFT - 1);
+const NODE_BITS: u32 = 22;
+const NODE_MASK: u32 = (1 << NODE_BITS) - 1;
+const MAX_PORT: u16 = (u32::MAX >> NODE_BITS) as u16;
+/// Inboxes take packets only if there are fewer nodes than this, and each takes fewer packets. Leaving out the
+/// last number keeps every rank and key below `u64::MAX`, and leaves an address for no node.
+const MAX_COUNT: usize = NODE_MASK as usize;
 /// Putting a packet in an inbox prefetches the place that is this many entries further on.
-const PREFETCH_DISTANCE: usize = 3;
+const PREFETCH_DISTANCE: usize = 2;
+
+/// A port of a node, in the form that an inbox needs: the port above the node.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Address(u32);
+
+impl Address {
+    /// Returns the address of a `port`. No inbox takes packets for one whose numbers do not fit.
+    pub fn of(node: NodeId, port: PortId) -> Self {
+        let fits = node.0 <= NODE_MASK && port.0 <= MAX_PORT;
+        Self(if fits { u32::from(port.0) << NODE_BITS | node.0 } else { u32::MAX })
+    }
+}
 
 /// A packet in an inbox. It knows its time only relative to a *base*, which may be any time that is
 /// not later than its own, and not earlier than [`Inboxes::base`].
 #[derive(Debug)]
 pub struct InboxEntry {
-    /// From the high bits down: the time in picoseconds modulo 2³², the node and the port.
+    /// From the high bits down: the time in picoseconds modulo 2³², the port and the node.
     key: u64,
+    header: Header,
     /// It is `None` once the packet has been taken.
-    descriptor: Option<Descriptor>,
+    packet: Option<Box<Packet>>,
 }
 
 impl InboxEntry {
-    /// The number of low bits of [`Self::rank`] that hold the port.
-    pub const PORT_BITS: u32 = 10;
-
     /// Returns a number that orders the entries of one node by time and then by port. Its high half is
     /// the picoseconds since `base`.
     #[inline(always)]
@@ -47,8 +71,7 @@ impl InboxEntry {
 
     /// Returns a rank that only the entries which go before `arrival` are below.
     pub(crate) fn rank_of(arrival: &Arrival, base: Time) -> u64 {
-        let address = address(arrival.node, PortId(arrival.port.0.min(MAX_PORT)));
-        Self::first_rank_at(arrival.at, base).saturating_add(address + 1)
+        Self::first_rank_at(arrival.at, base).saturating_add(rank_after(arrival.port))
     }
 
     /// Returns when the packet arrives.
@@ -59,35 +82,59 @@ impl InboxEntry {
 
     #[inline(always)]
     pub(crate) fn port(&self) -> PortId {
-        PortId(self.key as u16 & MAX_PORT)
+        port_in(self.key as u32)
     }
 
     #[inline(always)]
     fn node(&self) -> NodeId {
-        NodeId(self.key as u32 >> Self::PORT_BITS)
+        NodeId(self.key as u32 & NODE_MASK)
     }
 
     /// Moves the packet into a new entry.
     #[inline(always)]
     pub fn take(&mut self) -> Self {
-        Self { key: self.key, descriptor: self.descriptor.take() }
+        Self { key: self.key, header: self.header, packet: self.packet.take() }
     }
 
     /// Returns the packet, unless it has been taken. Its TTL is out of date.
     #[inline(always)]
     pub(crate) fn packet(&self) -> Option<&Packet> {
-        self.descriptor.as_deref()
+        self.packet.as_deref()
     }
 
-    /// Returns what is known without touching the packet, unless that has been taken.
+    /// Returns what is known without touching the packet.
     #[inline(always)]
-    pub(crate) fn header(&self) -> Option<Header> {
-        self.descriptor.as_ref().map(|it| it.header)
+    pub(crate) fn header(&self) -> Header {
+        self.header
     }
 
     #[inline(always)]
     pub(crate) fn take_descriptor(&mut self) -> Descriptor {
-        self.descriptor.take().expect("it has its packet")
+        Descriptor::from_parts(self.header, self.packet.take().expect("it has its packet"))
+    }
+
+    /// Starts loading the packet into the CPU cache, if it is data.
+    #[inline(always)]
+    pub(crate) fn prefetch_data(&self) {
+        prefetch_parts(select_unpredictable(self.header.is_data(), self.packet(), None), [0]);
+    }
+
+    /// Starts loading the telemetry that the next switch will write, if the packet is data. That reads the packet.
+    #[inline(always)]
+    pub(crate) fn prefetch_telemetry(&self) {
+        let Some(packet) = self.packet() else { return };
+        // Other packets are not in the cache, and which it is cannot be predicted.
+        let telemetry = select_unpredictable(self.header.is_data(), &packet.telemetry, &None);
+        let hop = Packet::INITIAL_TTL.wrapping_sub(self.header.ttl());
+        Telemetry::prefetch_for_hop(telemetry.as_deref(), hop.into());
+    }
+
+    /// Takes the packet, and one off its TTL, which must not be zero.
+    #[inline(always)]
+    pub(crate) fn take_forwarded(&mut self) -> Descriptor {
+        let mut packet = self.take_descriptor();
+        packet.header.spend_hop();
+        packet
     }
 
     #[inline(always)]
@@ -109,7 +156,7 @@ impl InboxEntry {
 
     /// Does as [`Self::into_arrival`], with a copy of the packet.
     pub fn to_arrival(&self, base: Time) -> Arrival {
-        Self { key: self.key, descriptor: self.descriptor.clone() }.into_arrival(base)
+        Self { packet: self.packet.clone(), ..*self }.into_arrival(base)
     }
 }
 
@@ -130,7 +177,7 @@ pub struct Inbox {
 pub struct Inboxes {
     /// The number of the inbox for each node of the fabric, by node id.
     inbox_of: Vec<u32>,
-    blocks: Vec<[Inbox; Self::BLOCK]>,
+    all: Vec<Inbox>,
     /// The earliest event of each block.
     firsts: Vec<Time>,
     base: Time,
@@ -147,10 +194,9 @@ impl Inboxes {
         let empty = |_| Inbox { entries: Vec::new(), next_event: Time::NEVER };
         let blocks = count.div_ceil(Self::BLOCK);
         Self {
-            // Leaving out the last id too keeps every rank below `u64::MAX`.
-            reach: if inbox_of.len() < MAX_NODES { 1 << TIME_SHIFT } else { 0 },
+            reach: if inbox_of.len() < MAX_COUNT { REACH } else { 0 },
             inbox_of,
-            blocks: (0..blocks).map(|_| std::array::from_fn(empty)).collect(),
+            all: (0..blocks * Self::BLOCK).map(empty).collect(),
             firsts: vec![Time::NEVER; blocks],
             base: Time::ZERO,
         }
@@ -162,7 +208,7 @@ impl Inboxes {
         self.inbox_of[node.index()] as usize
     }
 
-    /// Returns a time before which no entry is due. Packets are taken only within 4.29 ms of it.
+    /// Returns a time before which no entry is due. Packets are taken only within 2.1 ms of it.
     #[inline(always)]
     pub fn base(&self) -> Time {
         self.base
@@ -173,24 +219,34 @@ impl Inboxes {
         self.base = self.base.max(time);
     }
 
-    /// Puts a packet that arrives `at` this time in the inbox of `node`, or else returns it.
+    /// Puts a packet that arrives `at` this time in the inbox for an `address`, or else returns it.
     #[inline(always)]
     pub(crate) fn put_packet(
         &mut self,
         at: Time,
-        (node, port): (NodeId, PortId),
+        Address(address): Address,
         packet: Descriptor,
     ) -> Result<(), Descriptor> {
         let is_near = picos(at).wrapping_sub(picos(self.base)) < self.reach;
-        match self.inbox_of.get(node.index()) {
-            Some(&number) if is_near && port.0 <= MAX_PORT => {
-                let key = picos(at) << TIME_SHIFT | address(node, port);
-                let inbox = self.schedule(number as usize, at);
-                inbox.entries.push(InboxEntry { key, descriptor: Some(packet) });
-                prefetch_beyond(&inbox.entries, PREFETCH_DISTANCE);
-                Ok(())
-            }
-            _ => Err(packet),
+        let number = self.inbox_of.get((address & NODE_MASK) as usize).filter(|_| is_near);
+        let Some(&number) = number else { return Err(packet) };
+        let entries = &mut self.schedule(number as usize, at).entries;
+        if entries.len() == entries.capacity() && !grow(entries) {
+            return Err(packet);
+        }
+        let key = picos(at) << TIME_SHIFT | u64::from(address);
+        let (header, packet) = packet.into_parts();
+        let entry = entries.push_mut(InboxEntry { key, header, packet: Some(packet) });
+        prefetch_beyond(std::slice::from_ref(entry), PREFETCH_DISTANCE);
+        Ok(())
+    }
+
+    /// Starts loading the place at which the next packet for an `address` will be put.
+    #[inline(always)]
+    pub(crate) fn prefetch_end(&self, Address(address): Address) {
+        let number = self.inbox_of.get((address & NODE_MASK) as usize);
+        if let Some(inbox) = number.and_then(|&it| self.all.get(it as usize)) {
+            prefetch_beyond(&inbox.entries, 0);
         }
     }
 
@@ -201,23 +257,30 @@ impl Inboxes {
             return Err(arrival);
         };
         let rebuild = |it: Descriptor| Arrival { at, node, port, frame: Frame::Packet(it.open()) };
-        self.put_packet(at, (node, port), packet.into()).map_err(rebuild)
+        self.put_packet(at, Address::of(node, port), packet.into()).map_err(rebuild)
     }
 
-    /// Takes an `entry` of other inboxes, whose base must not be later than this one.
+    /// Takes an `entry` of other inboxes, whose base must not be later than this one, or else returns its arrival.
     #[inline(always)]
-    pub fn put_entry(&mut self, entry: InboxEntry) {
-        let number = self.number_of(entry.node());
-        self.schedule(number, entry.at(self.base)).entries.push(entry);
+    pub fn put_entry(&mut self, entry: InboxEntry) -> Result<(), Arrival> {
+        let (number, base) = (self.number_of(entry.node()), self.base);
+        let entries = &mut self.schedule(number, entry.at(base)).entries;
+        if entries.len() == entries.capacity() && !grow(entries) {
+            return Err(entry.into_arrival(base));
+        }
+        prefetch_beyond(std::slice::from_ref(entries.push_mut(entry)), PREFETCH_DISTANCE);
+        Ok(())
     }
 
     /// Notes an event `at` this time for an inbox, unless it has an earlier one, and returns the inbox.
     #[inline(always)]
     pub fn schedule(&mut self, number: usize, at: Time) -> &mut Inbox {
-        let first = &mut self.firsts[number / Self::BLOCK];
-        *first = at.min(*first);
-        let inbox = &mut self[number];
-        inbox.next_event = at.min(inbox.next_event);
+        let inbox = &mut self.all[number];
+        if at < inbox.next_event {
+            inbox.next_event = at;
+            let first = &mut self.firsts[number / Self::BLOCK];
+            *first = at.min(*first);
+        }
         inbox
     }
 
@@ -232,20 +295,25 @@ impl Inboxes {
         for block in blocks_of(numbers).filter(|&block| self.firsts[block] < end) {
             let first = block * Self::BLOCK;
             // Whether a node is due is unpredictable, so each is written, and only some are kept.
-            let (mut found, mut count) = ([0; Self::BLOCK], 0);
+            let (inboxes, mut found, mut count) = (self.block(block), [0; Self::BLOCK], 0);
             for number in first.max(numbers.start)..(first + Self::BLOCK).min(numbers.end) {
                 found[count % Self::BLOCK] = number;
-                count += usize::from(self.blocks[block][number % Self::BLOCK].next_event < end);
+                count += usize::from(inboxes[number % Self::BLOCK].next_event < end);
             }
             due.extend_from_slice(&found[..count]);
         }
+    }
+
+    #[inline(always)]
+    fn block(&self, block: usize) -> &[Inbox; Self::BLOCK] {
+        &self.all.as_chunks().0[block]
     }
 
     /// Must be called after these inboxes have had their events before `end`.
     pub fn refresh(&mut self, numbers: &Range<usize>, end: Time) {
         for block in blocks_of(numbers) {
             if self.firsts[block] < end {
-                let events = self.blocks[block].iter().map(|inbox| inbox.next_event);
+                let events = self.block(block).iter().map(|inbox| inbox.next_event);
                 self.firsts[block] = events.fold(Time::NEVER, Time::min);
             }
         }
@@ -257,14 +325,14 @@ impl std::ops::Index<usize> for Inboxes {
 
     #[inline(always)]
     fn index(&self, number: usize) -> &Inbox {
-        &self.blocks[number / Self::BLOCK][number % Self::BLOCK]
+        &self.all[number]
     }
 }
 
 impl std::ops::IndexMut<usize> for Inboxes {
     #[inline(always)]
     fn index_mut(&mut self, number: usize) -> &mut Inbox {
-        &mut self.blocks[number / Self::BLOCK][number % Self::BLOCK]
+        &mut self.all[number]
     }
 }
 
@@ -272,9 +340,24 @@ fn blocks_of(numbers: &Range<usize>) -> Range<usize> {
     numbers.start / Inboxes::BLOCK..numbers.end.div_ceil(Inboxes::BLOCK)
 }
 
+/// Makes room for more entries in a full inbox, unless a [`Key`] could not number them.
+#[cold]
+fn grow(entries: &mut Vec<InboxEntry>) -> bool {
+    let may_grow = entries.len() * 2 < MAX_COUNT;
+    if may_grow {
+        entries.reserve_exact(entries.len().max(4));
+    }
+    may_grow
+}
+
+/// Returns the least rank, within one instant, of the ports after this one.
+fn rank_after(port: PortId) -> u64 {
+    (u64::from(port.0.min(MAX_PORT)) + 1) << NODE_BITS
+}
+
 #[inline(always)]
-fn address(node: NodeId, port: PortId) -> u64 {
-    u64::from(node.0 << InboxEntry::PORT_BITS | u32::from(port.0))
+fn port_in(address: u32) -> PortId {
+    PortId((address >> NODE_BITS) as u16)
 }
 
 #[inline(always)]

@@ -165,6 +165,7 @@ pub use path_lengths::PathCache;
 pub use prefetch::{prefetch, prefetch_start};
 pub use round_trips::UnloadedPaths;
 pub use runner::WorkloadRunner;
+pub use switch::SwitchScratch;
 pub use switch_tester::SwitchTester;
 
 #[cfg(doctest)]

@@ -4,6 +4,7 @@ mod event_loop;
 mod hand_over;
 mod host_loop;
 mod idle;
+mod switch_loop;
 
 use serde::{Deserialize, Serialize};
 
@@ -181,11 +182,12 @@ impl Node {
         }
     }
 
-    /// Starts loading a switch's state into the CPU cache, just before it handles this number of
-    /// `arrivals`. This affects only speed, and does nothing for a host.
-    pub fn prefetch_for(&self, arrivals: usize) {
+    /// Starts loading the first level of a switch's state into the CPU cache. This affects only speed, and does
+    /// nothing for a host.
+    #[inline(always)]
+    pub fn prefetch_switch(&self) {
         if let AnyDevice::Switch(switch) = &self.device {
-            switch.prefetch_for(arrivals);
+            crate::prefetch(&**switch);
         }
     }
 

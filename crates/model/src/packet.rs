@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::control::Control;
 use crate::ids::{MessageId, NodeId, PortId, Priority, PrioritySet, QpId};
 use crate::message::{CompletionStatus, Dependency, Outcome, Subscribers};
-use crate::prefetch::{prefetch, prefetch_if};
+use crate::prefetch::prefetch;
 use crate::telemetry::Telemetry;
 use crate::units::{Bytes, Duration, Time};
 use crate::verbs::Fragment;
@@ -320,16 +320,6 @@ impl Arrival {
 }
 
 impl Packet {
-    /// Starts loading the INT slot that the next switch will write, if this is a data packet.
-    #[inline(always)]
-    pub(crate) fn prefetch_int_slot(&self) {
-        if let Some(telemetry) = &self.telemetry {
-            let hop = Self::INITIAL_TTL.wrapping_sub(self.ttl);
-            prefetch_if(self.kind == Kind::Data, &telemetry.path);
-            prefetch_if(self.kind == Kind::Data, telemetry.slot_of(hop.into()));
-        }
-    }
-
     /// Starts loading the INT that this reply echoes to the sender. The data has usually passed as many
     /// switches as its reply.
     #[inline(always)]

@@ -48,10 +48,25 @@ pub(crate) fn prefetch_optional<T>(value: Option<&T>) {
     prefetch_line(value.map_or(std::ptr::null(), std::ptr::from_ref).cast());
 }
 
+/// Starts loading the cache lines at these `offsets` of a `value`. It does not branch on whether there is one.
+#[inline(always)]
+pub(crate) fn prefetch_parts<T, const N: usize>(value: Option<&T>, offsets: [usize; N]) {
+    let at_hand = std::mem::MaybeUninit::<u8>::uninit();
+    let address = value.map_or(std::ptr::null(), std::ptr::from_ref).cast::<u8>();
+    let first = std::hint::select_unpredictable(value.is_some(), address, at_hand.as_ptr());
+    offsets.into_iter().for_each(|offset| prefetch_line(first.wrapping_add(offset)));
+}
+
 /// Starts loading the first cache line of `items`. This is harmless if the slice is empty.
 #[inline(always)]
 pub fn prefetch_start<T>(items: &[T]) {
     prefetch_line(items.as_ptr().cast());
+}
+
+/// Starts loading the first cache line of the item at `index`. This is harmless if there is none.
+#[inline(always)]
+pub(crate) fn prefetch_item<T>(items: &[T], index: usize) {
+    prefetch_line(items.as_ptr().wrapping_add(index).cast());
 }
 
 /// Starts loading the place of the item that is so many `items` beyond the end of a list which is growing.

@@ -1,9 +1,12 @@
 //! In-band network telemetry (INT), as HPCC uses it. Each switch appends the state of its egress
 //! port to a data packet, and the ACK echoes all of that to the sender.
 
+use std::mem::offset_of;
+
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
+use crate::prefetch::prefetch_parts;
 use crate::units::{Bytes, Rate, Time};
 
 /// The number of hops that are stored inline. It is the most switches on a path in a three-tier
@@ -15,7 +18,7 @@ const INLINE_HOPS: usize = 5;
 /// It takes three cache lines. The layout is fixed by hand, and not left to a `SmallVec`, so that
 /// the address of each hop's slot is known without reading memory and can be prefetched.
 #[derive(Debug, Clone, Default)]
-#[repr(C)]
+#[repr(C, align(64))]
 pub struct Telemetry {
     /// A hash of the egress ports on the packet's path, by which a sender notices a change of path.
     pub path: u32,
@@ -76,6 +79,11 @@ impl Telemetry {
         }
     }
 
+    #[inline(always)]
+    pub(crate) fn has_inline_slot(&self) -> bool {
+        usize::from(self.count) < INLINE_HOPS
+    }
+
     pub(crate) fn is_full(&self) -> bool {
         self.count >= Self::MAX_HOPS
     }
@@ -100,6 +108,13 @@ impl Telemetry {
         self.path = 0;
         self.pint_code = 0;
         self.count = 0;
+    }
+
+    /// Starts loading what the switch of hop `number` will write, if there is a `header`.
+    #[inline(always)]
+    pub(crate) fn prefetch_for_hop(header: Option<&Self>, number: usize) {
+        let slot = offset_of!(Self, inline) + number.min(INLINE_HOPS - 1) * size_of::<Hop>();
+        prefetch_parts(header, [0, slot]);
     }
 
     /// Returns the start of the slot for hop `number`, or of the last inline slot, for prefetching.

@@ -12,16 +12,15 @@ mod host_events;
 mod layout;
 mod nodes;
 mod prefetch;
-mod sorter;
 mod windows;
 
 use std::ops::Range;
 
 use fabric_model::ids::NodeId;
-use fabric_model::inboxes::{InboxEntry, Inboxes};
+use fabric_model::inboxes::{InboxEntry, Inboxes, Sorter};
 use fabric_model::packet::Arrival;
 use fabric_model::units::Time;
-use fabric_model::{Fabric, Node, Outbox, ProgressCounters};
+use fabric_model::{Fabric, Node, Outbox, ProgressCounters, SwitchScratch};
 
 use crate::heartbeat::{Heartbeat, beat};
 use crate::initial_state::InitialState;
@@ -31,7 +30,6 @@ use crate::violation::Violation;
 use arrival_heap::ArrivalHeap;
 use layout::EdgeGroup;
 pub(crate) use prefetch::MAX_CACHED_NODES;
-use sorter::Sorter;
 
 /// The nodes of one partition, with their pending arrivals and the clocks of their LPs.
 pub(crate) struct Scheduler<'a> {
@@ -49,8 +47,10 @@ pub(crate) struct Scheduler<'a> {
     edge_groups: Vec<EdgeGroup>,
     /// See [`layout::domains`].
     domains: Vec<Range<u32>>,
+    /// Sorts the inboxes of hosts.
     sorter: Sorter,
     forecasts: Box<prefetch::Forecasts>,
+    switch_scratch: SwitchScratch,
     /// Holds the inboxes, and receives all that the nodes send and record.
     outbox: Outbox,
     /// The numbers of the inboxes that collect the packets for each partition.
@@ -152,6 +152,7 @@ impl<'a> Scheduler<'a> {
             domains: layout::domains(fabric, &ids[..first_of(HOST_LP + 1)]),
             sorter: Sorter::default(),
             forecasts: Box::default(),
+            switch_scratch: SwitchScratch::default(),
             outbox,
             exported_arrivals: vec![Vec::new(); export_inboxes.len()],
             export_inboxes,
@@ -199,9 +200,9 @@ impl<'a> Scheduler<'a> {
     #[inline]
     pub fn accept_mail(&mut self, mail: &mut Mail) {
         for entry in mail.entries.drain(..) {
-            // The packet is probably still in the cache of the core that sent it.
-            entry.prefetch();
-            self.outbox.inboxes.put_entry(entry);
+            if let Err(arrival) = self.outbox.inboxes.put_entry(entry) {
+                self.put_in_heap(arrival);
+            }
         }
         mail.arrivals.drain(..).for_each(|arrival| self.put_in_heap(arrival));
     }

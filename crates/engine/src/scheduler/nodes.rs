@@ -51,9 +51,8 @@ impl Scheduler<'_> {
     #[inline(never)]
     fn run_switches(&mut self, due: &[usize], window: (Time, Time)) {
         for (position, &index) in due.iter().enumerate() {
-            self.sorter.sort(&mut self.outbox.inboxes[index].entries, window);
             self.prefetch_switches(&due[position..]);
-            self.run_node(index, window, window.1);
+            self.run_node::<false>(index, window, window.1);
             beat(self.heartbeat);
         }
     }
@@ -70,7 +69,7 @@ impl Scheduler<'_> {
             let domain = self.domains[index].start as usize..self.domains[index].end as usize;
             let until = if domain.is_empty() { end } else { end.min(start + latency) };
             if self.outbox.inboxes[index].next_event < until {
-                self.run_node(index, window, until);
+                self.run_node::<true>(index, window, until);
             }
             if until < end && due.get(position + 1).is_none_or(|next| !domain.contains(next)) {
                 self.finish_domain(domain, window, latency);
@@ -91,16 +90,21 @@ impl Scheduler<'_> {
             let until = window.1.min(first + latency);
             for index in domain.clone() {
                 if self.outbox.inboxes[index].next_event < until {
-                    self.run_node(index, window, until);
+                    self.run_node::<true>(index, window, until);
                 }
             }
             beat(self.heartbeat);
         }
     }
 
-    /// Runs the node at `index` until just before `until`. Its inbox must be sorted for the window.
+    /// Runs the node at `index` until just before `until`. The inbox of a host must be sorted for the window.
     #[inline(always)]
-    fn run_node(&mut self, index: usize, (start, end): (Time, Time), until: Time) {
+    fn run_node<const IS_HOST: bool>(
+        &mut self,
+        index: usize,
+        (start, end): (Time, Time),
+        until: Time,
+    ) {
         self.running = index;
         let NodeSlot { node, heap, events, is_unchanged, has_failed } = &mut self.slots[index];
         let inbox = &mut self.outbox.inboxes[index];
@@ -118,8 +122,20 @@ impl Scheduler<'_> {
 
         let mut handled = entries.len();
         let others = std::iter::from_fn(|| heap.pop_before(until)).inspect(|_| handled += 1);
-        let timer =
-            node.advance_with_inbox(self.fabric, &mut entries, others, until, &mut self.outbox);
+        let (fabric, out) = (self.fabric, &mut self.outbox);
+        let next = if IS_HOST {
+            let timer = node.advance_host(fabric, &mut entries, others, until, out);
+            timer.min(earliest(&entries, (start, end)))
+        } else {
+            node.advance_switch(
+                fabric,
+                &mut entries,
+                others,
+                (start, until),
+                &mut self.switch_scratch,
+                out,
+            )
+        };
         *events = events.saturating_add((1 + handled - entries.len()) as u32);
 
         if entries.len() > MAX_LEFT_OVER {
@@ -127,8 +143,7 @@ impl Scheduler<'_> {
             let distant = entries.extract_if(.., |entry| entry.at(start) >= cutoff);
             distant.for_each(|entry| heap.push(entry.into_arrival(start)));
         }
-        let next_event = timer.min(heap.next_time()).min(earliest(&entries, (start, end)));
-        let inbox = self.outbox.inboxes.schedule(index, next_event);
+        let inbox = self.outbox.inboxes.schedule(index, next.min(heap.next_time()));
         let sent_to_itself = std::mem::replace(&mut inbox.entries, entries);
         assert!(sent_to_itself.capacity() == 0, "no link joins a node to itself");
         if !self.outbox.arrivals.is_empty() {

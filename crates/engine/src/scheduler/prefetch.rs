@@ -12,7 +12,7 @@ use super::{NodeSlot, Scheduler};
 pub(crate) const MAX_CACHED_NODES: usize = 200;
 
 /// At most this many entries of an inbox are prefetched. The hardware picks up a longer sequence.
-const USUAL_ENTRIES: usize = 64;
+const USUAL_ENTRIES: usize = 48;
 
 /// The prefetching of a host begins this many hosts before it runs.
 pub(super) const HOSTS_AHEAD: usize = Node::PREFETCH_STEPS + 1;
@@ -74,18 +74,15 @@ impl Scheduler<'_> {
         }
     }
 
-    /// Prefetches for the `coming` switches: the state of the first, which is about to run, and the
-    /// inbox of the next.
+    /// Prefetches for the `coming` switches, of which the first is about to run.
     #[inline(always)]
     pub(super) fn prefetch_switches(&self, coming: &[usize]) {
-        let inbox = &self.outbox.inboxes[coming[0]].entries;
-        Node::prefetch_packets(inbox);
-        if !self.is_cached {
-            self.slots[coming[0]].node.prefetch_for(inbox.len());
-            if let Some(&next) = coming.get(1) {
-                self.slots[next].node.prefetch_for(0);
-                prefetch(self.first_entries(next));
-            }
+        if let Some(&next) = coming.get(1) {
+            self.slots[next].node.prefetch_switch();
+            fabric_model::prefetch_start(&self.outbox.inboxes[next].entries);
+        }
+        if let Some(&later) = coming.get(2) {
+            prefetch(&self.slots[later]);
         }
     }
 

@@ -61,7 +61,7 @@ impl Forecast {
         let mut replies = 0;
         for entry in first[..due].iter().rev() {
             entry.prefetch();
-            replies = replies << 1 | u128::from(entry.header().is_some_and(|it| !it.is_data()));
+            replies = replies << 1 | u128::from(!entry.header().is_data());
         }
         (self.due, self.replies, self.endings) = (due, replies, 0);
         (self.count, self.whole, self.listed) = (0, 0, 0);

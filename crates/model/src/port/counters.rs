@@ -100,15 +100,28 @@ impl Port {
         }
     }
 
+    /// Counts a packet of the usual priority that is being sent.
+    #[inline(always)]
+    pub(super) fn count_plain_departure(&mut self, on_wire: Bytes) {
+        add_with_carry!(self.sent_packets, 1, 1 << u16::BITS);
+        // At 800 Gb/s this count would overflow after five years, so it is not checked.
+        self.traffic.sent_bytes += on_wire.0;
+    }
+
+    /// Counts a packet of the usual priority that has arrived.
+    #[inline(always)]
+    pub fn count_plain_arrival(&mut self, on_wire: Bytes) {
+        add_with_carry!(self.received_packets, 1, 1 << u16::BITS);
+        add_with_carry!(self.received_bytes, on_wire.0 as u32, Bytes(1 << u32::BITS));
+    }
+
     /// Counts a packet that is being sent, in all and under its priority.
     ///
     /// Most packets of a port are on one priority. So that they need not touch the cold state, only
     /// the others are counted, and that priority's traffic is what remains of the port's totals.
     #[inline(always)]
     pub(super) fn count_sent(&mut self, priority: Priority, on_wire: Bytes) {
-        add_with_carry!(self.sent_packets, 1, 1 << u16::BITS);
-        // At 800 Gb/s this count would overflow after five years, so it is not checked.
-        self.traffic.sent_bytes += on_wire.0;
+        self.count_plain_departure(on_wire);
         if priority != self.usual_priority {
             cold_path();
             let traffic = &mut self.cold.counters.per_packet[priority.index()].traffic;
@@ -123,8 +136,7 @@ impl Port {
     /// Counts a packet that has arrived, in the same way as [`Self::count_sent`] does.
     #[inline(always)]
     pub(super) fn count_received(&mut self, priority: Priority, on_wire: Bytes) {
-        add_with_carry!(self.received_packets, 1, 1 << u16::BITS);
-        add_with_carry!(self.received_bytes, on_wire.0 as u32, Bytes(1 << u32::BITS));
+        self.count_plain_arrival(on_wire);
         if priority != self.usual_priority {
             cold_path();
             let traffic = &mut self.cold.counters.per_packet[priority.index()].traffic;
@@ -144,6 +156,7 @@ impl Port {
         if packets(self.traffic_of(candidate)) > packets(usual) {
             self.cold.counters.per_packet[self.usual_priority.index()].traffic = usual;
             self.usual_priority = candidate;
+            self.update_plainness();
         }
     }
 

@@ -218,6 +218,7 @@ impl Port {
         if self.cold.has_host && !pfc.paused_by_peer.or(health.awaiting_first_pfc).is_empty() {
             self.blocked.insert(Priority::ESCAPE);
         }
+        self.update_plainness();
     }
 
     /// The priorities on which PFC runs on this link.

@@ -17,7 +17,6 @@ mod watchdog;
 mod wfq;
 
 use std::collections::VecDeque;
-use std::hint::cold_path;
 use std::num::NonZeroU16;
 
 use serde::{Deserialize, Serialize};
@@ -26,9 +25,11 @@ pub(crate) use timer::{PfcTimer, WatchdogRequest};
 
 use crate::context::Context;
 use crate::control::Control;
+use crate::descriptor::{Class, Descriptor, Header};
 use crate::fabric::Fabric;
-use crate::ids::{NodeId, PortId, Priority, PrioritySet};
-use crate::packet::{Frame, Packet};
+use crate::ids::{PortId, Priority, PrioritySet};
+use crate::inboxes::Address;
+use crate::packet::{Arrival, Frame, Packet};
 use crate::record::{DropCause, PortTotals};
 use crate::timer_queue::TimerQueue;
 use crate::topology::Attachment;
@@ -39,8 +40,9 @@ use crate::units::{ByteTime, Bytes, Duration, Time};
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(align(64))]
 pub(crate) struct Port {
-    peer: NodeId,
-    peer_port: PortId,
+    peer: Address,
+    /// See [`Self::is_plain_for`].
+    plain_for: Class,
     /// The time from when a packet has been serialised until the peer acts on it.
     delay: Duration,
     /// The time for one byte in whole picoseconds, if that is exact, so that a frame can be timed
@@ -112,9 +114,9 @@ impl Port {
         let rate_changes = rate_changes::RateChanges::of(back.peer, id, fabric);
         let peer_rate_changes =
             rate_changes::RateChanges::of(attachment.peer, attachment.peer_port, fabric);
-        Self {
-            peer: attachment.peer,
-            peer_port: attachment.peer_port,
+        let mut port = Self {
+            peer: Address::of(attachment.peer, attachment.peer_port),
+            plain_for: Class::NONE,
             delay: fabric.latency().fixed(topology.incoming(attachment.peer, attachment.peer_port)),
             exact_byte_time: (byte_time.whole_picos())
                 .filter(|_| fabric.settings.packet.clock_tick.is_none() && rate_changes.is_empty()),
@@ -139,7 +141,57 @@ impl Port {
                 has_host,
                 ..ColdState::default()
             }),
-        }
+        };
+        port.update_plainness();
+        port
+    }
+
+    /// Whether the port is *plain* for a `class` of packets. It is so for the ordinary packets of its usual priority, while
+    /// its link is sound and of a usual rate, nothing is paused in either direction, and the watchdog is idle.
+    /// Such a packet is only counted as it arrives, and only counted and timed as it leaves.
+    #[inline(always)]
+    pub fn is_plain_for(&self, class: Class) -> bool {
+        self.plain_for == class
+    }
+
+    /// Whether `priority` has something to send, and no other has.
+    #[inline(always)]
+    pub fn has_only(&self, priority: Priority) -> bool {
+        self.backlog == PrioritySet::only(priority)
+    }
+
+    /// Sets the backlog and the wake of a plain port, at which only `priority` may have something to send.
+    #[inline(always)]
+    pub fn set_sole_backlog(&mut self, priority: Priority, has_packets: bool) {
+        let only = PrioritySet::only(priority);
+        self.backlog = std::hint::select_unpredictable(has_packets, only, PrioritySet::EMPTY);
+        self.is_wake_set = has_packets;
+    }
+
+    /// How long so many bytes on the wire take on the link of a plain port.
+    #[inline(always)]
+    pub fn plain_time_for(&self, on_wire: Bytes) -> Duration {
+        Duration::from_picos(
+            on_wire.0.wrapping_mul(self.exact_byte_time.map_or(0, u16::from).into()),
+        )
+    }
+
+    /// Must follow every change to what [`Self::plain_class`] reads.
+    fn update_plainness(&mut self) {
+        self.plain_for = self.plain_class();
+    }
+
+    fn plain_class(&self) -> Class {
+        let is_plain = self.blocked.or(self.refused).or(self.pausing).or(self.urgent).is_empty()
+            && !self.has_had_outage
+            && self.exact_byte_time.is_some()
+            && self.usual_priority != Priority::ESCAPE;
+        if is_plain { Class::ordinary(self.usual_priority) } else { Class::NONE }
+    }
+
+    /// Whether the port is right about the packets for which it is plain.
+    pub fn is_plainness_current(&self) -> bool {
+        self.plain_for == self.plain_class()
     }
 
     pub fn id(&self) -> PortId {
@@ -153,6 +205,18 @@ impl Port {
     /// Whether a frame could start now without overtaking one that is waiting for the port's timer.
     pub fn is_idle(&self, now: Time) -> bool {
         !self.is_wake_set && self.free_at <= now
+    }
+
+    /// Does as [`Self::is_idle`] with one branch for its caller.
+    #[inline(always)]
+    pub fn is_idle_unpredictably(&self, now: Time) -> bool {
+        std::hint::select_unpredictable(self.is_wake_set, Time::NEVER, self.free_at) <= now
+    }
+
+    /// Whether a packet that finds the port idle `now` is the first of a burst.
+    #[inline(always)]
+    pub fn begins_burst(&self, now: Time) -> bool {
+        (self.free_at < now) & self.backlog.is_empty()
     }
 
     /// Whether the port has a frame that it is allowed to send.
@@ -291,6 +355,15 @@ impl Port {
         }
     }
 
+    /// How long so many `bytes` take at the link's rate without faults.
+    #[inline(always)]
+    pub fn nominal_time_for(&self, bytes: Bytes) -> Duration {
+        match self.exact_byte_time {
+            Some(_) => self.plain_time_for(bytes),
+            None => self.cold.byte_time.times(bytes),
+        }
+    }
+
     /// The first time after `now` at which a fault changes the rate of this port.
     #[inline(always)]
     pub fn next_rate_change(&self, now: Time) -> Time {
@@ -303,30 +376,86 @@ impl Port {
     /// Starts sending `packet`. The port must be idle.
     #[inline(always)]
     pub fn transmit(&mut self, packet: Box<Packet>, cx: &mut Context<'_>) {
-        let on_wire = cx.fabric.settings.packet.on_wire(packet.frame());
-        self.count_sent(packet.priority, on_wire);
+        self.send(packet.into(), cx);
+    }
+
+    /// Does as [`Self::transmit`].
+    #[inline(always)]
+    pub fn send(&mut self, packet: Descriptor, cx: &mut Context<'_>) {
+        debug_assert!(self.is_idle(cx.now), "two frames at once on one link");
+        let on_wire = cx.fabric.settings.packet.on_wire(packet.header.frame());
+        if self.is_plain_for(packet.header.class()) && !self.is_contended {
+            self.send_plain(packet, on_wire, cx.now, cx);
+        } else {
+            self.send_with_care(packet, on_wire, cx);
+        }
+    }
+
+    /// Starts sending a packet for which the port is plain, `at` a time when it is free. It must not have chosen the
+    /// packet's priority over another.
+    #[inline(always)]
+    pub fn send_plain(
+        &mut self,
+        packet: Descriptor,
+        on_wire: Bytes,
+        at: Time,
+        cx: &mut Context<'_>,
+    ) {
+        debug_assert!(self.free_at <= at && !self.is_contended);
+        self.count_plain_departure(on_wire);
+        self.free_at = at.after_short(self.plain_time_for(on_wire));
+        self.deliver(packet, self.free_at.after_short(self.delay), cx);
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn send_with_care(&mut self, packet: Descriptor, on_wire: Bytes, cx: &mut Context<'_>) {
+        let priority = packet.header.priority();
+        self.count_sent(priority, on_wire);
         if self.is_contended {
-            self.charge_scheduler(&packet, on_wire, cx);
+            self.charge_scheduler(packet.header, on_wire, cx);
         }
-        if !self.urgent.is_empty() && self.urgent.contains(packet.priority) {
-            cold_path();
-            self.spend_credit(packet.priority, on_wire);
+        if self.urgent.contains(priority) {
+            self.spend_credit(priority, on_wire);
         }
-        let at = self.serialise(packet.frame(), cx) + self.delay;
-        cx.send_packet(at, (self.peer, self.peer_port), packet.into());
+        let at = self.serialise(packet.header.frame(), cx) + self.delay;
+        self.deliver(packet, at, cx);
+    }
+
+    /// Starts loading the place in the peer's inbox at which the next packet will be put.
+    #[inline(always)]
+    pub fn prefetch_peers_inbox(&self, cx: &Context<'_>) {
+        cx.out.inboxes.prefetch_end(self.peer);
+    }
+
+    /// Has `packet` reach the peer `at` this time.
+    #[inline(always)]
+    fn deliver(&self, packet: Descriptor, at: Time, cx: &mut Context<'_>) {
+        if let Err(packet) = cx.out.inboxes.put_packet(at, self.peer, packet) {
+            self.deliver_frame(Frame::Packet(packet.open()), at, cx);
+        }
+    }
+
+    /// Does likewise for a frame that is to be in no inbox.
+    #[cold]
+    #[inline(never)]
+    fn deliver_frame(&self, frame: Frame, at: Time, cx: &mut Context<'_>) {
+        let attachment = &cx.fabric.topology.ports(cx.node)[self.cold.id.index()];
+        let (node, port) = (attachment.peer, attachment.peer_port);
+        cx.out.arrivals.push(Arrival { at, node, port, frame });
     }
 
     /// Charges the priority of `packet` for having been chosen over another.
     #[cold]
-    fn charge_scheduler(&mut self, packet: &Packet, on_wire: Bytes, cx: &Context<'_>) {
+    fn charge_scheduler(&mut self, packet: Header, on_wire: Bytes, cx: &Context<'_>) {
         self.is_contended = false;
         let settings = &cx.fabric.settings;
-        if settings.strict_trimmed_priority() == Some(packet.priority) {
+        if settings.strict_trimmed_priority() == Some(packet.priority()) {
             let on_link = self.time_for(packet.frame(), cx);
             self.cold.header_shaper.charge(cx.now, on_link);
         } else {
             let ready = self.backlog.without(self.blocked);
-            self.cold.wfq.charge(packet.priority, on_wire, ready, settings);
+            self.cold.wfq.charge(packet.priority(), on_wire, ready, settings);
         }
     }
 
@@ -345,6 +474,17 @@ impl Port {
     #[inline(always)]
     pub fn count_arrival(&mut self, packet: &Packet, cx: &Context<'_>) {
         self.count_received(packet.priority, cx.fabric.settings.packet.on_wire(packet.frame()));
+    }
+
+    /// Does as [`Self::accept_packet`], and usually does not touch the packet.
+    #[inline(always)]
+    pub fn accept_descriptor(&mut self, packet: &Descriptor, cx: &mut Context<'_>) -> bool {
+        if !self.accepts_every_arrival(cx.now) {
+            return self.accept_packet_in_trouble(packet, cx);
+        }
+        let on_wire = cx.fabric.settings.packet.on_wire(packet.header.frame());
+        self.count_received(packet.header.priority(), on_wire);
+        true
     }
 
     /// Whether [`Self::accept_packet`] would accept any packet that arrives `now`.
@@ -381,7 +521,7 @@ impl Port {
     /// Starts sending a frame that is no packet. It arrives `delay` after it has been serialised.
     fn put_on_link(&mut self, size: Bytes, frame: Frame, delay: Duration, cx: &mut Context<'_>) {
         let at = self.serialise(size, cx) + delay;
-        cx.out.add_frame(at, (self.peer, self.peer_port), frame);
+        self.deliver_frame(frame, at, cx);
     }
 
     /// Occupies the link with a frame of this `size`, and returns when its last bit leaves.

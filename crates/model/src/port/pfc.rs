@@ -60,6 +60,7 @@ impl Port {
     pub fn set_pausing(&mut self, priority: Priority, is_pausing: bool) {
         if is_pausing != self.is_pausing(priority) {
             self.pausing.set(priority, is_pausing);
+            self.update_plainness();
             self.cold.watchdog.xon_held.remove(priority);
             self.cold.watchdog.forget_timed_xons(priority);
             self.cold.credits.forget_baseline(priority);

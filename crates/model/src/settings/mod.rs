@@ -47,6 +47,7 @@ pub use priorities::{PfcSettings, PrioritySettings};
 pub use recovery::Recovery;
 pub use routing::{AdaptiveSettings, Balance, Hash, RoutingSettings};
 pub use shared_headroom::SharedHeadroom;
+pub(crate) use switch::Cells;
 pub use switch::{SwitchSettings, XonOffsetCounts};
 pub use tier::{TierEcn, TierSettings};
 pub use timers::QpTimers;

@@ -8,6 +8,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{EcnSettings, Headroom, SharedHeadroom, TierSettings, TrimmingSettings};
+use crate::descriptor::Header;
 use crate::ids::PortId;
 use crate::invalid::{Invalid, require, require_latency};
 use crate::units::{Bytes, Duration, Rate};
@@ -145,7 +146,27 @@ impl Default for SwitchSettings {
     }
 }
 
+/// The size of a switch's cells, in a form that needs no division for each packet.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Cells {
+    size: u64,
+    /// 2³² over the size, rounded up. That divides numbers below 2²⁰ exactly.
+    inverse: u64,
+}
+
+impl Cells {
+    /// Does as [`SwitchSettings::in_cells`] for a packet.
+    #[inline(always)]
+    pub fn taken_by(self, packet: Header) -> Bytes {
+        Bytes((((packet.frame().0 + self.size - 1) * self.inverse) >> u32::BITS) * self.size)
+    }
+}
+
 impl SwitchSettings {
+    pub(crate) fn cells(&self) -> Cells {
+        Cells { size: self.cell.0, inverse: (1u64 << u32::BITS).div_ceil(self.cell.0) }
+    }
+
     /// The most slices that a buffer may have.
     pub const MAX_SLICES: u8 = 16;
 
@@ -159,7 +180,7 @@ impl SwitchSettings {
     /// No source shows which ports of a real chip share a slice. Dealing them out in turn gives each
     /// slice an equal part of the downlinks and of the uplinks.
     pub fn slice_of(&self, port: PortId) -> usize {
-        port.index() % usize::from(self.slices)
+        (port.0 % u16::from(self.slices)).into()
     }
 
     /// Returns the alpha that is in force on a port of this `rate`.

@@ -7,9 +7,8 @@ use super::buffer::Admission;
 use super::port_priority_table::{PgId, QueueId};
 use super::queues::QueuedPacket;
 use crate::context::Context;
-use crate::device::Timers;
+use crate::descriptor::Descriptor;
 use crate::ids::{PortId, Priority};
-use crate::packet::Packet;
 use crate::units::Bytes;
 
 impl Switch {
@@ -20,11 +19,11 @@ impl Switch {
         &mut self,
         ingress: PortId,
         egress: PortId,
-        packet: Box<Packet>,
+        packet: Descriptor,
         cx: &mut Context<'_>,
-    ) -> Timers {
+    ) {
         let settings = cx.fabric.switch_settings(cx.node);
-        let (priority, size) = (packet.priority, settings.in_cells(packet.frame()));
+        let (priority, size) = (packet.header.priority(), self.cells.taken_by(packet.header));
         let mut open = self.queues.open((egress, priority));
         let depth = open.queue.bytes();
         let admission = if settings.queue_limit.is_some_and(|limit| depth + size > limit) {
@@ -37,35 +36,28 @@ impl Switch {
             }
         } else if priority == Priority::ESCAPE
             || (self.trimmer.as_ref())
-                .is_some_and(|it| depth + size > it.max_depth_for(&packet, egress, cx.fabric))
+                .is_some_and(|it| depth + size > it.max_depth_for(&packet, egress))
         {
             Admission::Refused
         } else {
-            self.buffer.admit_lossy(egress, depth, size, settings)
+            self.buffer.admit_lossy((egress, priority), depth, size, settings)
         };
         if admission == Admission::Refused {
-            self.enqueue_near_limits(ingress, egress, packet, cx);
-            return Timers::MayHaveChanged;
+            return self.enqueue_near_limits(ingress, egress, packet, cx);
         }
         open.push(QueuedPacket::new(packet, ingress), size);
-        let is_newly_sampled = self.queue_monitor.observe((egress, priority), open.queue, cx);
-        self.recent_priority = priority;
+        self.queue_monitor.observe((egress, priority), open.queue, cx);
         let link = &mut self.ports[egress.index()];
         link.backlog.insert(priority);
         self.schedule.wake_for_work(egress, link, cx.now);
         if admission == Admission::AtPeak {
             self.keep_peaks_exact((ingress, priority), cx);
         }
-        if is_newly_sampled || self.schedule.is_timed() {
-            Timers::MayHaveChanged
-        } else {
-            Timers::Unchanged
-        }
     }
 
     /// Deals with a packet of `pg` that has just been admitted, and may have set a peak.
     #[inline(never)]
-    fn keep_peaks_exact(&mut self, pg: PgId, cx: &mut Context<'_>) {
+    pub(super) fn keep_peaks_exact(&mut self, pg: PgId, cx: &mut Context<'_>) {
         let settings = cx.fabric.switch_settings(cx.node);
         if self.schedule.first_lazy() < cx.now && self.buffer.add_candidate(pg, cx.now, settings) {
             return;
@@ -85,10 +77,10 @@ impl Switch {
         cx: &mut Context<'_>,
     ) -> bool {
         let settings = cx.fabric.switch_settings(cx.node);
-        let mut admission = self.buffer.admit_lossy(egress, depth, size, settings);
+        let mut admission = self.buffer.admit_lossy((egress, pg.1), depth, size, settings);
         if admission == Admission::Refused && !self.schedule.is_timed() {
             self.time_wakes(cx);
-            admission = self.buffer.admit_lossy(egress, depth, size, settings);
+            admission = self.buffer.admit_lossy((egress, pg.1), depth, size, settings);
         }
         if admission == Admission::AtPeak {
             self.keep_peaks_exact(pg, cx);
@@ -102,13 +94,13 @@ impl Switch {
         &mut self,
         ingress: PortId,
         egress: PortId,
-        packet: Box<Packet>,
+        packet: Descriptor,
         cx: &mut Context<'_>,
     ) {
         let settings = cx.fabric.switch_settings(cx.node);
-        let priority = packet.priority;
+        let priority = packet.header.priority();
         let (pg, queue) = ((ingress, priority), (egress, priority));
-        let (size, depth) = (settings.in_cells(packet.frame()), self.queues.bytes(queue));
+        let (size, depth) = (self.cells.taken_by(packet.header), self.queues.bytes(queue));
         let is_full = settings.queue_limit.is_some_and(|limit| depth + size > limit)
             && priority != Priority::ESCAPE;
         if is_full {

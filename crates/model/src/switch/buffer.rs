@@ -11,6 +11,7 @@
 //! own slice, both for its PGs and for its lossy egress queues.
 
 mod invariants;
+mod lane;
 mod lending;
 mod peaks;
 mod shared_headroom;
@@ -20,12 +21,13 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::port_priority_table::{PgId, PortPriority, PortPriorityTable};
+use super::port_priority_table::{PgId, PortPriority, PortPriorityTable, QueueId};
 use super::tracked_table::{Tracked, TrackedTable};
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId, Priority};
 use crate::settings::{SwitchSettings, XonOffsetCounts};
 use crate::units::{Bytes, Time};
+pub(super) use lane::BufferLane;
 use peaks::Candidates;
 use shared_headroom::HeadroomPool;
 
@@ -41,6 +43,8 @@ pub(super) struct SharedBuffer {
     headroom_peaks: PortPriorityTable<Bytes>,
     /// For each port: its alpha. It is read only if that depends on the rate.
     alphas: Vec<f64>,
+    /// The threshold of the ports with the least alpha.
+    least_threshold: Threshold,
     /// For each port: the most that one of its PGs may take from a shared headroom pool.
     headroom_limits: Vec<Bytes>,
     /// For each PG that is served by link credits: the watchdog's own memory, which the PG may fill
@@ -109,22 +113,22 @@ impl Tracked for IngressPg {
     }
 }
 
-/// The XOFF threshold of one port's PGs.
-#[derive(Clone, Copy)]
-enum Threshold {
-    Static(Bytes),
-    /// So many times the free pool.
-    Alpha(f64),
+/// The XOFF threshold of one port's PGs: a static size, plus so many times the free pool. One of them is zero.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+struct Threshold {
+    xoff: f64,
+    alpha: f64,
 }
 
 impl Threshold {
+    fn new(alpha: f64, settings: &SwitchSettings) -> Self {
+        settings.xoff.map_or(Self { xoff: 0.0, alpha }, |it| Self { xoff: it.as_f64(), alpha: 0.0 })
+    }
+
     /// Whether `bytes` are at most the threshold, when so much of the pool is `free`.
     #[inline(always)]
     fn allows(self, bytes: Bytes, free: Bytes) -> bool {
-        match self {
-            Self::Static(xoff) => bytes <= xoff,
-            Self::Alpha(alpha) => bytes.as_f64() <= free.as_f64() * alpha,
-        }
+        bytes.as_f64() <= free.as_f64() * self.alpha + self.xoff
     }
 }
 
@@ -174,18 +178,19 @@ impl SharedBuffer {
                 ..IngressPg::default()
             };
         }
+        let rates = fabric.topology.ports(id).iter().map(|it| it.cable.rate);
+        let alphas = Vec::from_iter(rates.map(|rate| settings.alpha_at(rate)));
         Self {
             slices,
             held: Bytes::ZERO,
             peak: Bytes::ZERO,
             pgs,
             headroom_peaks: PortPriorityTable::new(vec![Bytes::ZERO; headroom_limits.len()]),
-            alphas: fabric
-                .topology
-                .ports(id)
-                .iter()
-                .map(|it| settings.alpha_at(it.cable.rate))
-                .collect(),
+            least_threshold: Threshold::new(
+                alphas.iter().copied().fold(f64::MAX, f64::min),
+                settings,
+            ),
+            alphas,
             headroom_limits,
             watchdog_memory: BTreeMap::new(),
             expedited: BTreeMap::new(),
@@ -195,16 +200,10 @@ impl SharedBuffer {
     }
 
     #[inline(always)]
-    pub fn prefetch_pg(&self, ingress: PgId) {
-        crate::prefetch(&self.pgs[ingress]);
-    }
-
-    #[inline(always)]
     fn threshold(&self, port: PortId, settings: &SwitchSettings) -> Threshold {
-        match settings.xoff {
-            Some(xoff) => Threshold::Static(xoff),
-            None if settings.alpha_scales_with_rate => Threshold::Alpha(self.alphas[port.index()]),
-            None => Threshold::Alpha(settings.alpha),
+        match settings.alpha_scales_with_rate {
+            true => Threshold::new(self.alphas[port.index()], settings),
+            false => self.least_threshold,
         }
     }
 
@@ -216,31 +215,18 @@ impl SharedBuffer {
         self.peak
     }
 
-    /// Charges a packet to a PG that uses no headroom, if that leaves the PG below its XOFF threshold.
-    /// What passes with counters that are too high would pass with exact ones.
+    /// Does as [`BufferLane::admit_below_threshold`], with the port's own threshold.
     #[inline(always)]
     pub fn admit_below_threshold(
         &mut self,
-        ingress: PgId,
+        (port, priority): PgId,
         size: Bytes,
         settings: &SwitchSettings,
     ) -> Admission {
-        let threshold = self.threshold(ingress.0, settings);
-        let pg = &mut self.pgs[ingress];
-        let free = &mut self.slices[usize::from(pg.slice)].free;
-        let wanted = (pg.shared_bytes + size).saturating_sub(settings.reserve);
-        let more = wanted - pg.in_pool(settings);
-        if more > *free || !threshold.allows(wanted + Bytes(1), *free - more) {
-            return Admission::Refused;
-        }
-        pg.shared_bytes += size;
-        *free -= more;
-        self.held += size;
-        if (self.held > self.peak) | (wanted > pg.pool_peak) {
-            Admission::AtPeak
-        } else {
-            Admission::Admitted
-        }
+        let threshold = self.threshold(port, settings);
+        let mut lane = self.lane(priority, self.alphas.len(), settings);
+        lane.threshold = threshold;
+        lane.admit_below_threshold(port, size)
     }
 
     /// Charges a lossless packet to its PG, and returns false if there is no room for it. The counters
@@ -315,59 +301,40 @@ impl SharedBuffer {
         settings: &SwitchSettings,
     ) {
         let pg = self.pgs.occupied(ingress);
-        if self.candidates.come_after(left_at) {
-            self.candidates.correct_held(left_at, size);
-            self.candidates.correct_pg(ingress, pg.candidate, left_at, size);
-        }
-        self.held -= size;
-        let (in_pool, from_headroom) = (pg.in_pool(settings), pg.headroom_bytes.min(size));
-        pg.shared_bytes -= size - from_headroom;
-        self.slices[usize::from(pg.slice)].free += in_pool - pg.in_pool(settings);
+        let (from_headroom, shares_headroom) = (pg.headroom_bytes.min(size), pg.shares_headroom);
         if from_headroom > Bytes::ZERO {
             pg.headroom_bytes -= from_headroom;
             pg.escape_exempt_bytes = pg.escape_exempt_bytes.min(pg.headroom_bytes);
         }
-        if pg.shares_headroom {
+        let mut lane = self.lane(ingress.1, self.alphas.len(), settings);
+        lane.release(ingress.0, (size, from_headroom), left_at);
+        if shares_headroom {
             self.return_shared_headroom(ingress);
         }
     }
 
-    /// Charges a lossy packet to the shared pool of its `egress` port's slice, unless its egress queue,
-    /// which already holds `queued`, is at its dynamic threshold.
+    /// See [`BufferLane::admit_lossy`].
     #[inline(always)]
     pub fn admit_lossy(
         &mut self,
-        egress: PortId,
+        (egress, priority): QueueId,
         queued: Bytes,
         size: Bytes,
         settings: &SwitchSettings,
     ) -> Admission {
-        let Slice { free, lossy, .. } = &mut self.slices[settings.slice_of(egress)];
-        if size > *free || queued + size > free.scaled(settings.lossy_alpha) {
-            return Admission::Refused;
-        }
-        *free -= size;
-        *lossy += size;
-        self.held += size;
-        if self.held > self.peak { Admission::AtPeak } else { Admission::Admitted }
+        self.lane(priority, self.alphas.len(), settings).admit_lossy(egress, queued, size)
     }
 
-    /// Frees the memory of a lossy packet that was queued at `egress`.
-    #[inline]
+    /// See [`BufferLane::release_lossy`].
+    #[inline(always)]
     pub fn release_lossy(
         &mut self,
-        egress: PortId,
+        (egress, priority): QueueId,
         size: Bytes,
         left_at: Time,
         settings: &SwitchSettings,
     ) {
-        if self.candidates.come_after(left_at) {
-            self.candidates.correct_held(left_at, size);
-        }
-        let slice = &mut self.slices[settings.slice_of(egress)];
-        slice.free += size;
-        slice.lossy -= size;
-        self.held -= size;
+        self.lane(priority, self.alphas.len(), settings).release_lossy(egress, size, left_at);
     }
 
     /// All the bytes that are charged to a PG.

@@ -21,6 +21,7 @@ use super::pause_release::unexpedite;
 use super::port_priority_table::{PgId, QueueId};
 use super::queues::{Popped, QueuedPacket};
 use crate::context::Context;
+use crate::descriptor::Descriptor;
 use crate::device::Device;
 use crate::ids::{PortId, Priority, PrioritySet};
 use crate::packet::Packet;
@@ -35,22 +36,35 @@ pub(super) struct Transmitter {
 }
 
 impl Transmitter {
+    /// Marks and counts a `packet` that is about to leave, with the arguments of [`EcnAndInt::write`].
+    #[inline(always)]
+    pub fn prepare(
+        &mut self,
+        packet: &mut Descriptor,
+        port: (PortId, &mut Port),
+        depth_and_time: (Bytes, Time),
+        stamps: bool,
+        cx: &Context<'_>,
+    ) {
+        self.transmissions += u64::from(packet.header.counts_as_transmission());
+        self.ecn_and_int.write(packet, port, depth_and_time, stamps, cx);
+    }
+
     /// Marks `packet` and starts sending it on an idle port. `depth` is what it leaves behind in its queue.
     #[inline(always)]
     pub fn send(
         &mut self,
-        mut packet: Box<Packet>,
+        mut packet: Descriptor,
         (port, link): (PortId, &mut Port),
         depth: Bytes,
         cx: &mut Context<'_>,
     ) {
-        self.ecn_and_int.write(&mut packet, (port, link), depth, cx);
-        self.transmissions += u64::from(!packet.kind.is_control());
-        if packet.priority == Priority::ESCAPE && !link.joins_switches() {
+        self.prepare(&mut packet, (port, link), (depth, cx.now), cx.fabric.needs.telemetry, cx);
+        if packet.header.priority() == Priority::ESCAPE && !link.joins_switches() {
             cold_path();
-            packet.leave_escape_class();
+            packet.edit(Packet::leave_escape_class);
         }
-        link.transmit(packet, cx);
+        link.send(packet, cx);
     }
 }
 
@@ -75,7 +89,9 @@ impl Switch {
     fn send_all_before(&mut self, until: Time, cx: &mut Context<'_>) {
         for group in 0..self.schedule.begin_pass() {
             let mut due = self.schedule.take_lazy(group, &self.ports, until);
-            // The ports take turns, so that each one's next packet has time to reach the cache.
+            if !due.is_empty() {
+                due = self.catch_up_express(due, until, cx);
+            }
             while !due.is_empty() {
                 for port in due {
                     let wake = self.send_late(port, cx);
@@ -116,9 +132,11 @@ impl Switch {
         self.next_timer().min(self.schedule.first_lazy())
     }
 
-    /// Ends a time window, whose arrivals and timers the switch has had. Only after this may its state be
+    /// Ends a time window, whose arrivals the switch has had. Only after this may its state be
     /// read. Timed wakes become lazy, if the order of departures has ceased to matter.
+    #[inline(always)]
     pub fn end_window(&mut self, until: Time, cx: &mut Context<'_>) {
+        self.run_timers(until, cx);
         self.catch_up_all(until, cx);
         let has_control_frames = |port: PortId| self.ports[port.index()].has_control_frames();
         if self.schedule.is_timed()
@@ -160,7 +178,7 @@ impl Switch {
                 link,
                 &mut self.buffer,
                 (ingress, charged_to),
-                (priority, packet.frame()),
+                (priority, packet.header.frame()),
                 cx,
             );
         }
@@ -197,7 +215,7 @@ impl Switch {
                 self.resume_if_drained(pg, cx);
             }
         } else {
-            self.buffer.release_lossy(egress, size, cx.now, settings);
+            self.buffer.release_lossy((egress, pg.1), size, cx.now, settings);
         }
     }
 

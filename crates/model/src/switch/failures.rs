@@ -5,14 +5,13 @@ use smallvec::SmallVec;
 
 use super::Switch;
 use super::pause_release::unexpedite;
-use super::port_grades::EgressState;
 use super::port_priority_table::QueueId;
 use super::queues::QueuedPacket;
 use crate::context::Context;
 use crate::control::{Control, Lsa};
+use crate::descriptor::Descriptor;
 use crate::fault::FaultEvent;
 use crate::ids::{NodeId, PortId, Priority, PrioritySet};
-use crate::packet::Packet;
 use crate::record::DropCause;
 use crate::settings::WatchdogAction;
 use crate::units::Bytes;
@@ -30,6 +29,7 @@ impl Switch {
                 // and the pipeline are left to reset.
                 FaultEvent::Crash => {
                     self.router.crash();
+                    self.load_balancer.forget_groups();
                     for port in &mut self.ports {
                         port.lose_pipeline();
                     }
@@ -126,7 +126,7 @@ impl Switch {
     /// whose usual port has failed. If it must be dropped, this returns the port and the cause.
     pub(super) fn route_slow_path(
         &mut self,
-        packet: &Packet,
+        packet: &Descriptor,
         cx: &Context<'_>,
     ) -> Result<PortId, (PortId, DropCause)> {
         let topology = &cx.fabric.topology;
@@ -149,10 +149,12 @@ impl Switch {
         if usable.is_empty() {
             return Err((listed[0], DropCause::CrashedOrCut));
         }
-        let state = || EgressState { ports: &self.ports, queues: &self.queues };
-        let egress = self.load_balancer.pick(packet, &usable, state, cx);
+        if usable.len() > 1 && self.load_balancer.is_reading_due(cx.now) {
+            self.load_balancer.read_ports(&self.ports, &self.queues, cx);
+        }
+        let egress = self.load_balancer.pick(packet.header, (&usable, None), &self.ports, cx);
         let drops_expired = cx.fabric.settings.watchdog.action == WatchdogAction::Drop;
-        if drops_expired && packet.ttl == 0 {
+        if drops_expired && packet.header.ttl() == 0 {
             Err((egress, DropCause::Ttl))
         } else if !link(&egress).accepts(packet.priority) && !packet.is_urgent() {
             Err((egress, DropCause::Watchdog))

@@ -56,6 +56,10 @@ impl Switch {
             "it is wrong about how many of its PGs are pausing"
         );
         invariant!(
+            self.links().all(Port::is_plainness_current),
+            "one of its ports is wrong about the packets for which it is plain"
+        );
+        invariant!(
             self.schedule.is_timed()
                 || (self.pausing_pgs == 0 && !self.links().any(Port::has_control_frames)),
             "its ports are lazy, although the order of their departures matters"

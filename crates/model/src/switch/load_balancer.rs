@@ -3,11 +3,13 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::port_grades::{EgressState, PortGrades};
+use super::port_grades::{Choice, PortGrades};
+use super::queues::Queues;
 use crate::context::Context;
+use crate::descriptor::Header;
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId};
-use crate::packet::Packet;
+use crate::port::Port;
 use crate::random::Random;
 use crate::settings::Balance;
 use crate::units::Time;
@@ -43,7 +45,7 @@ impl LoadBalancer {
             hash_seed,
             flowlets: vec![Flowlet::default(); entries],
             random: Random::new(fabric.seed, "balancer", id.0.into()),
-            grades: graded_ports.map(|ports| Box::new(PortGrades::new(ports))),
+            grades: graded_ports.map(|_| Box::new(PortGrades::new(fabric.topology.ports(id)))),
         }
     }
 
@@ -51,68 +53,54 @@ impl LoadBalancer {
     pub fn fits(&self, fabric: &Fabric, id: NodeId) -> bool {
         let (entries, graded_ports) = table_sizes(fabric, id);
         self.flowlets.len() == entries
-            && self.grades.as_ref().map(|it| it.port_count()) == graded_ports.map(Some)
+            && self.grades.as_ref().map(|it| it.port_count()) == graded_ports
     }
 
-    /// Whether the next choice among several ports will read the state of all ports.
+    /// Whether the next choice among several ports needs a new reading of all ports. That is so whether or not a
+    /// flowlet starts. Otherwise a port's load would be averaged over all the time since the last one started.
     #[inline(always)]
     pub fn is_reading_due(&self, now: Time) -> bool {
         self.grades.as_ref().is_some_and(|it| it.is_stale(now))
     }
 
-    /// Returns what [`Self::pick`] will, if that depends on nothing but `packet` and its `candidates`.
-    #[inline(always)]
-    pub fn foresee(
-        &self,
-        packet: &Packet,
-        candidates: &[PortId],
-        cx: &Context<'_>,
-    ) -> Option<PortId> {
-        match (candidates, cx.fabric.settings.routing.balance) {
-            ([only], _) => Some(*only),
-            (_, Balance::Ecmp) => Some(select(candidates, self.hash(packet, cx))),
-            _ => None,
-        }
+    pub fn hash_key(&self) -> u64 {
+        self.hash_seed
     }
 
-    /// Chooses the egress port for `packet` among `candidates`, which must not be empty. ECMP does
-    /// not read the `state` of the ports, so that is gathered only when it is needed.
+    /// Forgets what it knows of the groups of a forwarding table that has been replaced.
+    pub fn forget_groups(&mut self) {
+        self.grades.iter_mut().for_each(|grades| grades.forget_groups());
+    }
+
+    /// Takes a reading that [is due](Self::is_reading_due). All ports must have caught up.
+    pub fn read_ports(&mut self, ports: &[Port], queues: &Queues, cx: &Context<'_>) {
+        self.grades.iter_mut().for_each(|grades| grades.refresh(ports, queues, cx));
+    }
+
+    /// Chooses the egress port for `packet` among the candidates, which must not be empty. If there are several,
+    /// no reading may be due.
     #[inline(always)]
-    pub fn pick<'a>(
+    pub fn pick(
         &mut self,
-        packet: &Packet,
-        candidates: &[PortId],
-        state: impl FnOnce() -> EgressState<'a>,
+        packet: Header,
+        choice @ (candidates, _): Choice<'_>,
+        ports: &[Port],
         cx: &Context<'_>,
     ) -> PortId {
-        if let [only] = candidates {
-            return *only;
-        }
-        match cx.fabric.settings.routing.balance {
-            Balance::Ecmp => select(candidates, self.hash(packet, cx)),
-            Balance::Spray => select(candidates, self.random.bits() as u32),
-            Balance::Flowlet | Balance::AdaptiveFlowlet => {
-                self.follow_flowlet(packet, candidates, state(), cx)
+        match (candidates, cx.fabric.settings.routing.balance, &mut self.grades) {
+            ([only], ..) => *only,
+            (_, Balance::AdaptivePacket, Some(grades)) => {
+                grades.draw_best(choice, &mut self.random)
             }
-            Balance::AdaptivePacket => self.least_congested(candidates, state(), cx),
+            (_, Balance::Spray, _) => select(candidates, self.random.bits() as u32),
+            (_, Balance::Ecmp, _) => select(candidates, self.hash(packet, cx)),
+            _ => self.follow_flowlet(packet, choice, ports, cx),
         }
-    }
-
-    #[inline(always)]
-    fn hash(&self, packet: &Packet, cx: &Context<'_>) -> u32 {
-        cx.fabric.settings.routing.hash.of(packet, self.hash_seed, cx)
     }
 
     #[inline(never)]
-    fn least_congested(
-        &mut self,
-        candidates: &[PortId],
-        state: EgressState<'_>,
-        cx: &Context<'_>,
-    ) -> PortId {
-        let grades = self.grades.as_mut().expect("routing is adaptive");
-        grades.refresh(state, cx);
-        grades.draw_best(candidates, &mut self.random)
+    fn hash(&self, packet: Header, cx: &Context<'_>) -> u32 {
+        cx.fabric.settings.routing.hash.of(packet, self.hash_seed, cx)
     }
 
     /// Returns the port of the packet's flowlet. A new flowlet starts after a gap, and under
@@ -120,17 +108,12 @@ impl LoadBalancer {
     #[inline(never)]
     fn follow_flowlet(
         &mut self,
-        packet: &Packet,
-        candidates: &[PortId],
-        state: EgressState<'_>,
+        packet: Header,
+        choice @ (candidates, _): Choice<'_>,
+        ports: &[Port],
         cx: &Context<'_>,
     ) -> PortId {
         let routing = &cx.fabric.settings.routing;
-        // A reading is due whether or not a flowlet starts. Otherwise a port's load would be
-        // averaged over all the time since the last one started.
-        if let Some(grades) = &mut self.grades {
-            grades.refresh(state, cx);
-        }
         let entry = self.hash(packet, cx) as usize % self.flowlets.len();
         let flowlet = &mut self.flowlets[entry];
         if flowlet.expires <= cx.now {
@@ -138,9 +121,9 @@ impl LoadBalancer {
             flowlet.port = None;
         }
         if let Some(grades) = &mut self.grades
-            && flowlet.port.is_none_or(|port| !state.is_usable(port))
+            && flowlet.port.is_none_or(|port| !ports.get(port.index()).is_some_and(Port::is_usable))
         {
-            flowlet.port = Some(grades.draw_best(candidates, &mut self.random));
+            flowlet.port = Some(grades.draw_best(choice, &mut self.random));
         }
         flowlet.expires = cx.now + routing.flowlet_gap;
         let chosen = flowlet.port.filter(|port| candidates.contains(port));

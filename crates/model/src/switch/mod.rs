@@ -16,9 +16,11 @@
 
 mod admission;
 mod arrivals;
+mod batch;
 mod buffer;
 mod departures;
 mod ecn_and_int;
+mod express;
 mod failures;
 mod invariants;
 mod load_balancer;
@@ -52,9 +54,12 @@ use crate::ids::{NodeId, PortId, Priority};
 use crate::packet::{Frame, Packet};
 use crate::port::{PfcTimer, Port};
 use crate::record::{Blockage, Event};
-use crate::settings::Balance;
+use crate::settings::Cells;
 use crate::timer_queue::TimerQueue;
+use crate::topology::Route;
 use crate::units::{Bytes, Duration, Time};
+pub(crate) use batch::Batch;
+pub use batch::SwitchScratch;
 use buffer::SharedBuffer;
 use departures::Transmitter;
 use ecn_and_int::EcnAndInt;
@@ -75,6 +80,7 @@ pub(crate) struct Switch {
     load_balancer: LoadBalancer,
     buffer: SharedBuffer,
     queues: Queues,
+    cells: Cells,
     queue_monitor: QueueMonitor,
     /// Present only if the run records its paths.
     path_log: Option<Box<PathLog>>,
@@ -89,14 +95,11 @@ pub(crate) struct Switch {
     trimmer: Option<Box<Trimmer>>,
     /// Whether link credits have ever been in use here. Until then a departure need not look for them.
     has_used_credits: bool,
-    /// Whether routing is by ECMP, so that each packet can have its own egress port prefetched.
-    has_ecmp: bool,
-    /// Whether packets collect telemetry, so that `ecn_and_int` is worth prefetching.
+    /// Whether packets collect telemetry.
     has_telemetry: bool,
-    /// Whether queues have a limit, so that the times of bursts are worth prefetching.
+    /// Whether queues have a limit, so that the times of bursts must be kept.
     has_queue_limit: bool,
-    /// The priority of the last packet that was queued. The next is likely to have the same one, so
-    /// its tables are the ones to prefetch.
+    /// The priority that the express path took last. The next packets are likely to have the same one.
     recent_priority: Priority,
 }
 
@@ -119,6 +122,7 @@ impl Switch {
             load_balancer: LoadBalancer::new(fabric, id, key),
             buffer: SharedBuffer::new(fabric, id),
             queues: Queues::new(attachments.len()),
+            cells: fabric.switch_settings(id).cells(),
             queue_monitor: QueueMonitor::new(attachments.len()),
             path_log: PathLog::new(fabric, id),
             xoff_log: xoff_log::XoffLog::default(),
@@ -129,7 +133,6 @@ impl Switch {
             probe_cache: Box::default(),
             trimmer: Trimmer::new(fabric, id).map(Box::new),
             has_used_credits: false,
-            has_ecmp: fabric.settings.routing.balance == Balance::Ecmp,
             has_telemetry: fabric.needs.telemetry,
             has_queue_limit: fabric.settings.switch.queue_limit.is_some(),
             recent_priority: Priority::ROCE,
@@ -140,28 +143,16 @@ impl Switch {
         (0..self.ports.len() as u16).map(PortId)
     }
 
-    /// Prefetches the tables that cover all ports, if so many `arrivals` are likely to touch most of them.
-    pub fn prefetch_for(&self, arrivals: usize) {
-        crate::prefetch(self);
-        if arrivals * 4 < self.ports.len() {
-            return;
-        }
-        self.router.prefetch_for(arrivals);
-        if !self.has_ecmp {
-            self.queues.prefetch(self.recent_priority);
-            crate::prefetch(&self.ports[..]);
-        }
-        if self.has_telemetry {
-            self.transmitter.ecn_and_int.prefetch_rates();
-        }
-        if let Some(trimmer) = &self.trimmer {
-            trimmer.prefetch();
-        }
-        if self.has_queue_limit {
-            self.queue_monitor.prefetch_bursts();
-        }
-        for port in self.schedule.waiting() {
-            self.queues.prefetch_head((port, self.recent_priority));
+    /// Handles the timers before `until`, and returns the time of the next.
+    #[inline(always)]
+    pub fn run_timers(&mut self, until: Time, cx: &mut Context<'_>) -> Time {
+        loop {
+            let timer = self.next_timer();
+            if timer >= until {
+                return timer;
+            }
+            cx.move_to(timer);
+            self.on_timer(cx);
         }
     }
 
@@ -203,14 +194,8 @@ impl Device for Switch {
         packet: Box<Packet>,
         cx: &mut Context<'_>,
     ) -> Timers {
-        self.forward(port, packet, None, cx)
-    }
-
-    #[inline(always)]
-    fn prefetch_for_packet(&self, packet: &Packet) {
-        if self.has_telemetry {
-            packet.prefetch_int_slot();
-        }
+        self.forward(port, packet.into(), Route::UNKNOWN, cx);
+        Timers::MayHaveChanged
     }
 
     #[inline]
@@ -248,6 +233,7 @@ impl Device for Switch {
             self.serve(port, cx);
         } else if self.router.install_at() <= cx.now {
             self.router.install(cx);
+            self.load_balancer.forget_groups();
         } else {
             // A sample follows the departures of its instant.
             self.catch_up_all(cx.now + Duration::from_picos(1), cx);

@@ -7,25 +7,30 @@
 
 mod table;
 
+use std::hint::select_unpredictable;
+
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::Switch;
 use super::port_priority_table::QueueId;
 use crate::context::Context;
+use crate::descriptor::Descriptor;
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId, PrioritySet};
-use crate::packet::{Kind, Packet, QpProbe};
+use crate::packet::QpProbe;
 use crate::record::{Event, PathRecords};
 use crate::units::{Bytes, Duration, Time};
 use table::PathTable;
+pub(super) use table::{Notes, Visit};
 
 /// The least time between two occasions on which all the packets of one queue are logged.
 const MIN_WHOLE_QUEUE_SPACING: Duration = Duration::from_millis(10);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct PathLog {
-    scope: PathRecords,
+    /// A packet is logged if it finds this much in its queue, or meets a pause.
+    least_depth: Bytes,
     table: PathTable,
     /// For each queue that has been paused, when all its packets were last logged.
     whole_queue_logged_at: FxHashMap<QueueId, Time>,
@@ -38,12 +43,14 @@ impl PathLog {
     pub fn new(fabric: &Fabric, id: NodeId) -> Option<Box<Self>> {
         let scope = fabric.path_records()?;
         let ports = fabric.topology.ports(id);
-        let byte_times = ports.iter().map(|port| port.cable.rate.byte_time());
         Some(Box::new(Self {
-            scope,
+            least_depth: match scope {
+                PathRecords::All => Bytes::ZERO,
+                PathRecords::Congested => fabric.settings.records.queue_floor,
+            },
             // A sprayed QP uses most ports of a switch, and an entry for each would be about one for
             // each packet. So neighbouring ports then share an entry.
-            table: PathTable::new(scope == PathRecords::Congested, byte_times.collect()),
+            table: PathTable::new(scope == PathRecords::Congested),
             whole_queue_logged_at: FxHashMap::default(),
             unlogged: vec![PrioritySet::EMPTY; ports.len()],
         }))
@@ -54,25 +61,44 @@ impl PathLog {
         self.unlogged.len() == ports && self.table.fits(ports)
     }
 
-    /// Notes that `packet` is now at its egress port, behind this `depth`. `bytes` is zero unless the
-    /// packet has just arrived.
+    /// Whether to log a packet that meets no pause, and finds this `depth` in its `queue`. It `shows_path` if the log
+    /// has such packets at all.
     #[inline(always)]
-    fn note(
-        &mut self,
-        packet: &Packet,
-        ports: (PortId, PortId),
-        depth: Bytes,
-        bytes: Bytes,
-        cx: &mut Context<'_>,
-    ) {
+    pub fn wants(&mut self, (egress, priority): QueueId, depth: Bytes, shows_path: bool) -> bool {
+        if depth >= self.least_depth {
+            return shows_path;
+        }
+        let (unlogged, only) = (&mut self.unlogged[egress.index()], PrioritySet::only(priority));
+        *unlogged = unlogged.or(select_unpredictable(shows_path, only, PrioritySet::EMPTY));
+        false
+    }
+
+    /// Logs a `visit` that begins now.
+    fn add(&mut self, visit: Visit, cx: &mut Context<'_>) {
         if self.table.has_expired(cx.now) {
-            std::hint::cold_path();
             self.flush(cx);
         }
-        self.table.note((packet.src, packet.qp, packet.priority), ports, (cx.now, depth), bytes);
+        self.table.add(visit, cx.now);
+    }
+
+    /// Does as [`Self::add`] more quickly, for a caller that then has the log [take the notes](Self::take_notes).
+    #[inline(always)]
+    pub fn note(&mut self, visit: Visit, notes: &mut Notes, cx: &mut Context<'_>) {
+        if self.table.has_expired(cx.now) {
+            std::hint::cold_path();
+            self.take_notes(notes);
+            self.flush(cx);
+        }
+        self.table.note(visit, cx.now, notes);
+    }
+
+    #[inline(always)]
+    pub fn take_notes(&mut self, notes: &mut Notes) {
+        self.table.take_notes(notes);
     }
 
     /// Turns every entry into a record.
+    #[cold]
     #[inline(never)]
     pub fn flush(&mut self, cx: &mut Context<'_>) {
         self.table.restart(cx.now).for_each(|used| cx.record(Event::PathUsed(used)));
@@ -84,23 +110,21 @@ impl Switch {
     #[inline(always)]
     pub(super) fn log_path(
         &mut self,
-        packet: &Packet,
-        (ingress, egress): (PortId, PortId),
+        packet: &Descriptor,
+        ports @ (ingress, egress): (PortId, PortId),
         cx: &mut Context<'_>,
     ) {
-        let Some(log) = self.path_log.as_mut().filter(|_| is_logged(packet)) else {
-            return;
-        };
-        let (priority, settings) = (packet.priority, &cx.fabric.settings);
-        let (link, depth) = (&self.ports[egress.index()], self.queues.bytes((egress, priority)));
-        let is_wanted = log.scope == PathRecords::All
-            || depth >= settings.records.queue_floor
-            || link.is_blocked(priority)
-            || self.ports[ingress.index()].is_pausing(priority);
-        if is_wanted {
-            log.note(packet, (ingress, egress), depth, settings.packet.on_wire(packet.frame()), cx);
-        } else {
-            log.unlogged[egress.index()].insert(priority);
+        let Some(log) = self.path_log.as_mut().filter(|_| shows_path(packet)) else { return };
+        let (header, link) = (packet.header, &self.ports[egress.index()]);
+        let queue @ (_, priority) = (egress, header.priority());
+        let depth = self.queues.bytes(queue);
+        if link.is_blocked(priority)
+            || self.ports[ingress.index()].is_pausing(priority)
+            || log.wants(queue, depth, true)
+        {
+            let (wait, bytes) =
+                (link.nominal_time_for(depth), cx.fabric.settings.packet.on_wire(header.frame()));
+            log.add(Visit { connection: header.connection(), ports, wait, bytes }, cx);
         }
     }
 
@@ -133,8 +157,10 @@ impl Switch {
                 break;
             }
             ahead += queued.size(cx.fabric.switch_settings(cx.node));
-            if is_logged(&queued.packet) {
-                log.note(&queued.packet, (queued.ingress, egress), Bytes::ZERO, Bytes::ZERO, cx);
+            if shows_path(&queued.packet) {
+                let (connection, ports) =
+                    (queued.packet.header.connection(), (queued.ingress, egress));
+                log.add(Visit { connection, ports, wait: Duration::ZERO, bytes: Bytes::ZERO }, cx);
             }
         }
     }
@@ -142,7 +168,8 @@ impl Switch {
 
 /// Returns whether `packet` shows a path of its QP's data. A path probe tries a path that the data
 /// may never take.
-fn is_logged(packet: &Packet) -> bool {
-    packet.kind == Kind::Data
-        && (packet.ends_message || !matches!(packet.probe(), Some(QpProbe::Path | QpProbe::Plane)))
+#[inline(always)]
+fn shows_path(packet: &Descriptor) -> bool {
+    let tries_path = || matches!(packet.probe(), Some(QpProbe::Path | QpProbe::Plane));
+    packet.header.is_data() && !(packet.header.is_special() && tries_path())
 }

@@ -11,6 +11,7 @@ use super::port_priority_table::{PgId, PortPriority};
 use super::queues::QueuedPacket;
 use crate::context::Context;
 use crate::ids::{PortId, Priority, PrioritySet};
+use crate::packet::Packet;
 use crate::port::Port;
 use crate::settings::{arrivals_within, round_trip_of_pause};
 use crate::units::Bytes;
@@ -138,7 +139,7 @@ impl Switch {
         let link = &mut self.ports[egress.index()];
         // A host gives credit only for its own priorities, and knows no escape class.
         if queued.packet.priority == Priority::ESCAPE && !link.joins_switches() {
-            queued.packet.leave_escape_class();
+            queued.packet.edit(Packet::leave_escape_class);
         }
         let queue @ (_, priority) = (egress, queued.packet.priority);
         link.backlog.insert(priority);

@@ -32,9 +32,10 @@ impl<T: Clone> PortPriorityTable<T> {
 }
 
 impl<T> PortPriorityTable<T> {
-    /// Starts loading every port's value for `priority` into the cache.
-    pub fn prefetch(&self, priority: Priority) {
-        crate::prefetch(&self.cells[priority.index() * self.ports..][..self.ports]);
+    /// Returns the values of a `priority`. Naming the number of `ports` tells the compiler how many there are.
+    #[inline(always)]
+    pub fn row(&mut self, priority: Priority, ports: usize) -> &mut [T] {
+        &mut self.cells[priority.index() * self.ports..][..ports]
     }
 
     /// Whether the table has a cell for every priority of so many `ports`.

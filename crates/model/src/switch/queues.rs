@@ -9,13 +9,13 @@ use std::hint::select_unpredictable;
 use serde::{Deserialize, Serialize};
 
 use super::port_priority_table::{PgId, PortPriorityTable, QueueId};
-use super::tracked_table::{Tracked, TrackedTable};
+use super::tracked_table::{Listing, Tracked, TrackedTable};
 use crate::ids::{PortId, Priority};
 use crate::settings::SwitchSettings;
 use crate::units::Bytes;
 use census::Censuses;
-pub(super) use slots::QueuedPacket;
-use slots::{NONE, Slots};
+use slots::NONE;
+pub(super) use slots::{QueuedPacket, Slots};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Queues {
@@ -49,6 +49,47 @@ impl Queue {
     pub fn bytes(&self) -> Bytes {
         self.bytes
     }
+
+    /// Whether a packet can leave without more ado than [`Self::take_head`] and [`Self::shrink`].
+    #[inline(always)]
+    pub fn is_plain(&self) -> bool {
+        self.first_over_limit == NONE && !self.is_counted
+    }
+
+    /// Adds a packet of this `size` at the tail.
+    #[inline(always)]
+    pub fn push(&mut self, slots: &mut Slots, queued: QueuedPacket, size: Bytes) {
+        let slot = slots.fill(queued);
+        // Whether the queue is empty is unpredictable. If it is, the new slot is written in vain.
+        let is_empty = self.head == NONE;
+        let (before, next) = select_unpredictable(is_empty, (slot, NONE), (self.tail, slot));
+        self.head = select_unpredictable(is_empty, slot, self.head);
+        self.tail = slot;
+        self.bytes.0 += size.0;
+        slots[before].next = next;
+    }
+
+    /// Unlinks the packet at the head. The caller must then [shrink](Self::shrink) the queue.
+    #[inline(always)]
+    pub fn take_head(&mut self, slots: &mut Slots) -> QueuedPacket {
+        let (queued, next) = slots.take(self.head);
+        slots.prefetch(next);
+        self.head = next;
+        queued
+    }
+
+    /// Stops counting a packet of this `size`, and returns what is left.
+    #[inline(always)]
+    pub fn shrink(&mut self, size: Bytes) -> Bytes {
+        self.bytes -= size;
+        self.bytes
+    }
+
+    /// Starts loading the packet at the head into the cache, if it is data.
+    #[inline(always)]
+    pub fn prefetch_data_at_head(&self, slots: &Slots) {
+        slots.prefetch_data(self.head);
+    }
 }
 
 impl Tracked for Queue {
@@ -67,14 +108,7 @@ impl OpenQueue<'_> {
     /// Adds a packet of this `size` at the tail.
     #[inline(always)]
     pub fn push(&mut self, queued: QueuedPacket, size: Bytes) {
-        let (slot, queue) = (self.slots.fill(queued), &mut *self.queue);
-        // Whether the queue is empty is unpredictable. If it is, the new slot is written in vain.
-        let is_empty = queue.head == NONE;
-        let (before, next) = select_unpredictable(is_empty, (slot, NONE), (queue.tail, slot));
-        self.slots[before].next = next;
-        queue.head = select_unpredictable(is_empty, slot, queue.head);
-        queue.tail = slot;
-        queue.bytes += size;
+        self.queue.push(self.slots, queued, size);
     }
 }
 
@@ -102,7 +136,7 @@ impl Queues {
         };
         Self {
             queues: TrackedTable::new(vec![empty; ports]),
-            slots: Slots::new(),
+            slots: Slots::default(),
             over_limit_bytes: PortPriorityTable::new(vec![Bytes::ZERO; ports]),
             censuses: Censuses::default(),
         }
@@ -202,12 +236,9 @@ impl Queues {
     #[inline(always)]
     pub fn pop(&mut self, egress: QueueId, settings: &SwitchSettings) -> Popped {
         let queue = self.queues.occupied(egress);
-        let (queued, next) = self.slots.take(queue.head);
-        self.slots.prefetch_packet(next);
+        let queued = queue.take_head(&mut self.slots);
         let size = queued.size(settings);
-        queue.head = next;
-        queue.bytes -= size;
-        let (depth, is_over_limit) = (queue.bytes, queue.first_over_limit != NONE);
+        let (depth, is_over_limit) = (queue.shrink(size), queue.first_over_limit != NONE);
         if queue.is_counted {
             self.count_removed(egress, 0, NONE, queued.ingress);
         }
@@ -220,15 +251,27 @@ impl Queues {
         (head != NONE).then(|| &mut self.slots[tail])
     }
 
-    pub fn prefetch(&self, priority: Priority) {
-        self.queues.prefetch(priority);
-        self.slots.prefetch(self.slots.first_free());
+    /// Starts loading the slots that will be filled next into the cache.
+    #[inline(always)]
+    pub fn prefetch_free_slots(&self) {
+        self.slots.prefetch_free();
     }
 
-    /// Starts loading the packet at the head into the cache.
+    /// Starts loading the slot at the head into the cache.
     #[inline(always)]
     pub fn prefetch_head(&self, egress: QueueId) {
-        self.slots.prefetch_packet(self.queues[egress].head);
+        self.slots.prefetch(self.queues[egress].head);
+    }
+
+    /// Returns the queues of a `priority` at so many `ports`, and what changing them takes.
+    #[inline(always)]
+    pub fn lane(
+        &mut self,
+        priority: Priority,
+        ports: usize,
+    ) -> (&mut [Queue], Listing<'_>, &mut Slots) {
+        let (queues, listing) = self.queues.row(priority, ports);
+        (queues, listing, &mut self.slots)
     }
 
     /// Counts a queue's first over-limit packet as within `limit`, if it now is. Returns its

@@ -58,6 +58,11 @@ impl Router {
         self.installed.prefetch_for(lookups);
     }
 
+    /// Returns the table that ordinary packets follow.
+    pub fn installed(&self) -> &Routes {
+        &self.installed
+    }
+
     /// Returns the equal-cost ports towards `host` in the installed table.
     ///
     /// If `host` is unreachable, these are the configured ports. Its packets then travel as far as

@@ -54,13 +54,20 @@ impl Schedule {
         if !link.has_work() {
             return;
         }
-        self.waiting[port.index() / WORD_BITS] |= bit_of(port);
-        let new_wake = link.set_wake();
         if !self.is_timed {
-            self.first_lazy = self.first_lazy.min(link.free_at());
-        } else if let Some(at) = new_wake {
+            self.wake_lazily(port, link);
+        } else if let Some(at) = link.set_wake() {
+            self.waiting[port.index() / WORD_BITS] |= bit_of(port);
             self.timers.add(at, port, now);
         }
+    }
+
+    /// Does as [`Self::wake_for_work`], if the wakes are lazy and another frame is waiting.
+    #[inline(always)]
+    pub fn wake_lazily(&mut self, port: PortId, link: &mut Port) {
+        link.set_wake();
+        self.first_lazy = self.first_lazy.min(link.free_at());
+        self.waiting[port.index() / WORD_BITS] |= bit_of(port);
     }
 
     /// Iterates over the ports that may have a wake.
@@ -140,6 +147,14 @@ pub(super) struct Group {
 impl Group {
     pub fn is_empty(self) -> bool {
         self.bits == 0
+    }
+
+    /// Removes and returns the ports for which `stays` is false.
+    #[inline(always)]
+    pub fn split_off_unless(&mut self, stays: impl Fn(PortId) -> bool) -> Self {
+        let bits = self.into_iter().filter(|&port| !stays(port)).map(bit_of).sum();
+        self.bits -= bits;
+        Self { number: self.number, bits }
     }
 }
 

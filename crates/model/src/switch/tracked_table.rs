@@ -8,7 +8,7 @@ use std::ops::{Index, IndexMut};
 use serde::{Deserialize, Serialize};
 
 use super::port_priority_table::{PortPriority, PortPriorityTable};
-use crate::ids::Priority;
+use crate::ids::{PortId, Priority};
 use crate::invariants::Checked;
 
 /// Indexing mutably puts a cell on the list, and only [`Self::check_in_use`] takes one off. So a cell
@@ -33,11 +33,6 @@ impl<T: Clone> TrackedTable<T> {
 }
 
 impl<T: Tracked> TrackedTable<T> {
-    /// Starts loading every port's value for `priority` into the cache.
-    pub fn prefetch(&self, priority: Priority) {
-        self.cells.prefetch(priority);
-    }
-
     /// Whether the table has a cell for every priority of so many `ports`.
     pub fn is_for(&self, ports: usize) -> bool {
         self.cells.is_for(ports)
@@ -58,6 +53,13 @@ impl<T: Tracked> TrackedTable<T> {
     #[inline(always)]
     pub fn occupied(&mut self, cell_id: PortPriority) -> &mut T {
         &mut self.cells[cell_id]
+    }
+
+    /// Returns the cells of a `priority` for so many `ports`. The caller must list any that it changes, unless that is
+    /// [occupied](Self::occupied).
+    #[inline(always)]
+    pub fn row(&mut self, priority: Priority, ports: usize) -> (&mut [T], Listing<'_>) {
+        (self.cells.row(priority, ports), Listing { priority, in_use: &mut self.in_use })
     }
 
     /// Calls `check` on each cell that has changed since the last call, or was in use then. `check`
@@ -96,10 +98,24 @@ impl<T: Tracked> IndexMut<PortPriority> for TrackedTable<T> {
     #[inline(always)]
     fn index_mut(&mut self, cell_id: PortPriority) -> &mut T {
         let cell = &mut self.cells[cell_id];
-        if !*cell.is_listed() {
-            list(cell, cell_id, &mut self.in_use);
-        }
+        Listing { priority: cell_id.1, in_use: &mut self.in_use }.list(cell_id.0, cell);
         cell
+    }
+}
+
+/// Puts the cells of one priority on their table's list.
+pub(super) struct Listing<'a> {
+    priority: Priority,
+    in_use: &'a mut Vec<PortPriority>,
+}
+
+impl Listing<'_> {
+    /// Lists the `cell` of a `port`, unless it is listed.
+    #[inline(always)]
+    pub fn list(&mut self, port: PortId, cell: &mut impl Tracked) {
+        if !*cell.is_listed() {
+            list(cell, (port, self.priority), self.in_use);
+        }
     }
 }
 

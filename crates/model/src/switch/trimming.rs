@@ -6,14 +6,16 @@
 //! A trimmed packet that finds no room either is dropped like any other lossy packet.
 
 use std::collections::BTreeMap;
+use std::hint::select_unpredictable;
 
 use serde::{Deserialize, Serialize};
 
 use super::Switch;
 use super::queues::QueuedPacket;
 use crate::context::Context;
+use crate::descriptor::Descriptor;
 use crate::fabric::Fabric;
-use crate::ids::{NodeId, PortId, Priority};
+use crate::ids::{NodeId, PortId, Priority, PrioritySet};
 use crate::packet::{Kind, Packet, PacketExt, TrimInfo};
 use crate::random::Random;
 use crate::record::{Event, Trims};
@@ -24,6 +26,10 @@ use crate::units::{Bytes, Time};
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Trimmer {
     ports: Vec<PortTrimming>,
+    /// The priorities whose data is trimmed.
+    priorities: PrioritySet,
+    /// For each priority, how deep any packet may make a queue.
+    limits: [Bytes; Priority::CLASSES],
     /// Decides between the arriving packet and the last one in the queue.
     random: Random,
     /// The trims that have not been recorded yet, by port, priority, source and destination. A
@@ -49,24 +55,37 @@ impl Trimmer {
         });
         let ports = ports.collect::<Option<_>>()?;
         let random = Random::new(fabric.seed, "trimming", id.0.into());
-        Some(Self { ports, random, unrecorded: BTreeMap::new(), interval_ends: Time::ZERO })
-    }
-
-    pub fn prefetch(&self) {
-        crate::prefetch::prefetch(&self.ports[..]);
+        let (settings, mut limits) =
+            (&fabric.settings.switch, [Bytes(u64::MAX); Priority::CLASSES]);
+        let mut priorities = PrioritySet::EMPTY;
+        for priority in PrioritySet::ALL.iter() {
+            priorities.set(priority, fabric.settings.trims(priority));
+            let own =
+                settings.trimming.queue_limit.filter(|_| priority == settings.trimming.priority);
+            let limit = &mut limits[priority.index()];
+            *limit = settings.queue_limit.into_iter().chain(own).fold(*limit, Bytes::min);
+        }
+        let (unrecorded, interval_ends) = (BTreeMap::new(), Time::ZERO);
+        Some(Self { ports, priorities, limits, random, unrecorded, interval_ends })
     }
 
     /// Returns how deep `packet` may make its queue at `egress`. The trimming threshold applies only to
     /// data, so the ACKs that share a queue with data still find room in it.
     #[inline(always)]
-    pub fn max_depth_for(&self, packet: &Packet, egress: PortId, fabric: &Fabric) -> Bytes {
-        let settings = &fabric.settings.switch;
-        let limits = [
-            settings.queue_limit,
-            settings.trimming.queue_limit.filter(|_| packet.priority == settings.trimming.priority),
-            can_be_trimmed(packet, fabric).then(|| self.ports[egress.index()].threshold),
-        ];
-        limits.iter().fold(Bytes(u64::MAX), |least, limit| limit.map_or(least, |it| it.min(least)))
+    pub fn max_depth_for(&self, packet: &Descriptor, egress: PortId) -> Bytes {
+        self.max_depth(packet.header.priority(), has_payload(packet), egress)
+    }
+
+    /// Does the same for any packet of a `priority`. Whether it `has_payload` is unpredictable.
+    #[inline(always)]
+    pub fn max_depth(&self, priority: Priority, has_payload: bool, egress: PortId) -> Bytes {
+        let limit = self.limits[priority.index()];
+        let for_data = limit.min(self.ports[egress.index()].threshold);
+        select_unpredictable(has_payload & self.priorities.contains(priority), for_data, limit)
+    }
+
+    fn can_trim(&self, packet: &Descriptor) -> bool {
+        has_payload(packet) && self.priorities.contains(packet.header.priority())
     }
 
     /// Counts `packet`, which is about to be trimmed at `port`.
@@ -108,21 +127,21 @@ impl Switch {
         &mut self,
         ingress: PortId,
         egress: PortId,
-        packet: Box<Packet>,
+        packet: Descriptor,
         cx: &mut Context<'_>,
     ) {
         let Err(mut refused) = self.try_enqueue_lossy(ingress, egress, packet, cx) else { return };
-        if !can_be_trimmed(&refused.packet, cx.fabric) {
+        let trimmer = self.trimmer.as_mut().expect("this switch trims");
+        if !trimmer.can_trim(&refused.packet) {
             return cx.drop_for_room(egress, &refused.packet);
         }
-        let trimmer = self.trimmer.as_mut().expect("this switch trims");
         let settings = cx.fabric.switch_settings(cx.node);
         // Packets of one size take the same memory, so exchanging them changes no count.
         if cx.fabric.settings.switch.trimming.selection == TrimSelection::ArrivingOrLast
             && trimmer.random.below(2) == 0
             && let Some(last) = self.queues.last_mut((egress, refused.packet.priority))
             && last.size(settings) == refused.size(settings)
-            && can_be_trimmed(&last.packet, cx.fabric)
+            && trimmer.can_trim(&last.packet)
         {
             std::mem::swap(last, &mut refused);
         }
@@ -130,7 +149,7 @@ impl Switch {
         trimmer.count(egress, &packet, cx);
         let peer = cx.fabric.topology.ports(cx.node)[egress.index()].peer;
         let is_last_hop = peer == packet.dst;
-        trim(&mut packet, is_last_hop, cx.fabric);
+        packet.edit(|packet| trim(packet, is_last_hop, cx.fabric));
         if let Err(refused) = self.try_enqueue_lossy(ingress, egress, packet, cx) {
             cx.drop_for_room(egress, &refused.packet);
         }
@@ -141,14 +160,14 @@ impl Switch {
         &mut self,
         ingress: PortId,
         egress: PortId,
-        packet: Box<Packet>,
+        packet: Descriptor,
         cx: &mut Context<'_>,
     ) -> Result<(), QueuedPacket> {
         let settings = cx.fabric.switch_settings(cx.node);
         let (queue, trimmer) =
             ((egress, packet.priority), self.trimmer.as_ref().expect("this switch trims"));
         let (size, depth) = (settings.in_cells(packet.frame()), self.queues.bytes(queue));
-        let is_admitted = depth + size <= trimmer.max_depth_for(&packet, egress, cx.fabric)
+        let is_admitted = depth + size <= trimmer.max_depth_for(&packet, egress)
             && self.admit_lossy((ingress, queue.1), egress, depth, size, cx);
         let queued = QueuedPacket::new(packet, ingress);
         if !is_admitted {
@@ -160,11 +179,10 @@ impl Switch {
     }
 }
 
-/// Returns whether `packet` is data of a priority that is trimmed. A probe travels as data, but has
-/// no payload to cut off.
+/// Returns whether `packet` is data. A probe travels as data, but has no payload to cut off.
 #[inline(always)]
-fn can_be_trimmed(packet: &Packet, fabric: &Fabric) -> bool {
-    packet.kind == Kind::Data && packet.probe().is_none() && fabric.settings.trims(packet.priority)
+fn has_payload(packet: &Descriptor) -> bool {
+    packet.header.is_data() && !(packet.header.is_special() && packet.probe().is_some())
 }
 
 /// Cuts off a data packet's payload, and with it everything that would let its receiver deliver a

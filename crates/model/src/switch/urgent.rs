@@ -14,6 +14,7 @@ use std::cmp::Reverse;
 use super::Switch;
 use super::port_priority_table::PgId;
 use crate::context::Context;
+use crate::descriptor::Descriptor;
 use crate::ids::PortId;
 use crate::packet::{Detour, Packet, Urgent};
 use crate::units::Bytes;
@@ -35,13 +36,20 @@ impl Switch {
         &mut self,
         ingress: PortId,
         egress: PortId,
-        mut packet: Box<Packet>,
+        mut packet: Descriptor,
         cx: &mut Context<'_>,
     ) {
-        let Some(egress) = self.follow_pauses(ingress, egress, &mut packet, cx) else { return };
+        let egress = packet.edit(|packet| self.follow_pauses(ingress, egress, packet, cx));
+        let Some(egress) = egress else { return };
         let port = &mut self.ports[egress.index()];
-        self.transmitter.ecn_and_int.write(&mut packet, (egress, port), Bytes::ZERO, cx);
-        port.send_urgent(packet);
+        self.transmitter.ecn_and_int.write(
+            &mut packet,
+            (egress, port),
+            (Bytes::ZERO, cx.now),
+            self.has_telemetry,
+            cx,
+        );
+        port.send_urgent(packet.open());
         self.serve(egress, cx);
     }
 

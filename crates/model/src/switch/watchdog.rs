@@ -175,8 +175,10 @@ impl Switch {
             link.record_step(WatchdogStep::Escape, priority, since, cx);
         }
         for queued in &mut waiting {
-            queued.packet.ext.get_or_insert_default().escaped_from = Some(priority);
-            queued.packet.priority = Priority::ESCAPE;
+            queued.packet.edit(|packet| {
+                packet.ext.get_or_insert_default().escaped_from = Some(priority);
+                packet.priority = Priority::ESCAPE;
+            });
         }
         self.queue_for_escape(waiting, cx);
     }

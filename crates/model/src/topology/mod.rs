@@ -25,7 +25,7 @@ pub use device_name::DeviceName;
 pub use medium::Medium;
 pub use names::NodeName;
 pub use paths::Paths;
-pub(crate) use routes::{Outages, Routes};
+pub(crate) use routes::{EcmpGroup, Outages, Route, Routes};
 pub use servers::{GpuArchitecture, ScaleUp};
 
 use crate::ids::{NodeId, PortId};

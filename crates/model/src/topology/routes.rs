@@ -2,6 +2,7 @@
 //! shortest path.
 
 use std::cmp::Reverse;
+use std::hint::select_unpredictable;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
@@ -12,17 +13,119 @@ use super::{Tier, Topology};
 use crate::ids::{NodeId, PortId};
 use crate::prefetch::{CACHE_LINE, prefetch};
 
-const BY_MEMBER: u32 = u32::MAX;
+/// The range of ports towards a destination that cannot be reached.
+const NO_WAY: (u32, u32) = (0, 1);
 
 /// The forwarding table of one node.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Routes {
     /// The class of the node, and its position there.
     own: (u32, u16),
-    /// For each class of destinations, the range of `ports` that leads to it. Most share a range. If the end
-    /// is [`BY_MEMBER`], each member has an entry of its own, and the start is the index of the first.
-    ranges: Vec<(u32, u32)>,
+    /// For each class of destinations, where its entries in `groups` are.
+    classes: Vec<ClassEntry>,
+    /// The start and the length of a range of `ports`. Most entries share a range.
+    groups: Vec<(u32, u32)>,
+    /// It begins with [`PortId::OUT_OF_BAND`], which is the only port of the range [`NO_WAY`].
     ports: Vec<PortId>,
+}
+
+/// The index of a class's first entry, above a bit that is set if each member has an entry of its own.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+struct ClassEntry(u32);
+
+impl ClassEntry {
+    #[inline(always)]
+    fn index_for(self, member: u16) -> usize {
+        (self.0 >> 1) as usize + (self.0 & 1) as usize * usize::from(member)
+    }
+}
+
+/// What a forwarding table says of one packet: its port, or the group among which the port is yet to be chosen.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Route {
+    /// It is [`PortId::OUT_OF_BAND`] unless the port is decided.
+    port: PortId,
+    len: u16,
+    start: u32,
+}
+
+/// Equal-cost ports, as a range of a table's list of ports.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct EcmpGroup {
+    /// No other group of the table has the same start.
+    pub start: usize,
+    len: usize,
+}
+
+impl Route {
+    /// The route of a packet that has to be looked up again.
+    pub const UNKNOWN: Self = Self { port: PortId::OUT_OF_BAND, len: 0, start: 0 };
+
+    #[inline(always)]
+    pub fn port(self) -> Option<PortId> {
+        (self.port != PortId::OUT_OF_BAND).then_some(self.port)
+    }
+
+    /// Returns the index of the port for prefetching, which is just before the first if there is none.
+    #[inline(always)]
+    pub fn index_to_prefetch(self) -> usize {
+        self.port.0 as i16 as usize
+    }
+
+    #[inline(always)]
+    pub fn decide(&mut self, port: PortId) {
+        self.port = port;
+    }
+
+    /// Returns the group, if it has several ports.
+    #[inline(always)]
+    pub fn group(self) -> Option<EcmpGroup> {
+        (self.len > 1).then_some(EcmpGroup { start: self.start as usize, len: self.len.into() })
+    }
+}
+
+/// [`Routes`] with all else that a lookup reads, so that a loop of lookups can keep it in registers.
+#[derive(Clone, Copy)]
+pub(crate) struct Table<'a> {
+    own: (u32, u16),
+    classes: &'a [ClassEntry],
+    groups: &'a [(u32, u32)],
+    ports: &'a [PortId],
+    destinations: &'a [Destination],
+}
+
+impl Table<'_> {
+    /// Returns the route towards `host`, on which a `hash` chooses among equal-cost ports.
+    #[inline(always)]
+    pub fn hashed_route(self, host: NodeId, hash: u32) -> Route {
+        let (destination, (start, len)) = self.look_up(host);
+        let listed = self.ports[(start + hash % len) as usize];
+        let port = select_unpredictable(self.is_own(destination), destination.last_hop, listed);
+        Route { port, len: 0, start: 0 }
+    }
+
+    /// Returns the route towards `host`, which leaves the choice among equal-cost ports open.
+    #[inline(always)]
+    pub fn open_route(self, host: NodeId) -> Route {
+        let (destination, (start, len)) = self.look_up(host);
+        let only = select_unpredictable(len == 1, self.ports[start as usize], PortId::OUT_OF_BAND);
+        let port = select_unpredictable(self.is_own(destination), destination.last_hop, only);
+        Route { port, len: len as u16, start }
+    }
+
+    /// Returns where `host` is, and the range of ports towards its routing node. Destinations are unpredictable, so
+    /// no lookup branches.
+    #[inline(always)]
+    fn look_up(self, host: NodeId) -> (Destination, (u32, u32)) {
+        let destination = self.destinations[host.index()];
+        let class = self.classes[destination.class as usize];
+        (destination, self.groups[class.index_for(destination.member)])
+    }
+
+    #[inline(always)]
+    fn is_own(self, destination: Destination) -> bool {
+        ((destination.class ^ self.own.0) | u32::from(destination.member ^ self.own.1)) == 0
+    }
 }
 
 /// The pairs of neighbouring routing nodes between which all links are down.
@@ -141,8 +244,8 @@ impl Routes {
         let up =
             ports.filter(|(_, port)| is_down(topology.route_target(port.peer).routing_node, own));
         routes.ports.extend(up.map(|(id, _)| id));
-        for range in routes.ranges.iter_mut().filter(|(start, end)| start == end) {
-            *range = (start, routes.ports.len() as u32);
+        for range in routes.groups.iter_mut().filter(|range| **range == NO_WAY) {
+            *range = range_from(start, &routes.ports);
         }
         routes
     }
@@ -166,7 +269,7 @@ impl Routes {
             Some((Reverse(neighbour), link.cable.preference(), id))
         }));
         candidates.sort_unstable();
-        let (mut ports, mut known) = (Vec::new(), FxHashMap::default());
+        let (mut ports, mut known) = (vec![PortId::OUT_OF_BAND], FxHashMap::default());
         let mut range_of = |way| {
             let start = ports.len() as u32;
             match way {
@@ -174,55 +277,74 @@ impl Routes {
                     let first = candidates.partition_point(|it| it.0 < Reverse(neighbour));
                     let parallel = candidates[first..].iter().take_while(|it| it.0.0 == neighbour);
                     ports.extend(parallel.map(|it| it.2));
-                    (start, ports.len() as u32)
+                    range_from(start, &ports)
                 }
                 Way::Through(set) => *known.entry(set).or_insert_with(|| {
                     let is_in_set =
                         |neighbour: usize| set[neighbour / 64] >> (neighbour % 64) & 1 == 1;
                     ports.extend(candidates.iter().filter(|it| is_in_set(it.0.0)).map(|it| it.2));
-                    (start, ports.len() as u32)
+                    range_from(start, &ports)
                 }),
             }
         };
         let twins = &*topology.twins;
-        let mut ranges = vec![(0, 0); twins.destination_classes];
+        let (mut classes, mut groups) = (Vec::with_capacity(twins.destination_classes), Vec::new());
         for (number, class) in (0..).zip(&twins.classes[..twins.destination_classes]) {
-            ranges[number as usize] = match class.members[..] {
-                _ if found.is_uniform(number) => range_of(found.way_to_class(number)),
-                [only] => range_of(found.way_to(only)),
-                _ => {
-                    let first = ranges.len() as u32;
-                    ranges.extend(class.members.iter().map(|&it| range_of(found.way_to(it))));
-                    (first, BY_MEMBER)
-                }
-            };
+            let first = groups.len() as u32;
+            if found.is_uniform(number) {
+                let range = range_of(found.way_to_class(number));
+                let is_new = groups.last() != Some(&range);
+                groups.extend(is_new.then_some(range));
+                classes.push(ClassEntry((first - u32::from(!is_new)) << 1));
+            } else {
+                groups.extend(class.members.iter().map(|&it| range_of(found.way_to(it))));
+                classes.push(ClassEntry(first << 1 | 1));
+            }
         }
         let Destination { class, member, .. } = twins.destinations[node.index()];
-        Self { own: (class, member), ranges, ports }
+        Self { own: (class, member), classes, groups, ports }
     }
 
     /// Prefetches the table, unless it has more cache lines than so many `lookups` could touch.
     pub fn prefetch_for(&self, lookups: usize) {
-        let (ranges, ports) = (&self.ranges[..], &self.ports[..]);
-        if size_of_val(ranges) + size_of_val(ports) <= lookups * CACHE_LINE {
-            prefetch(ranges);
+        let (classes, groups, ports) = (&self.classes[..], &self.groups[..], &self.ports[..]);
+        if size_of_val(classes) + size_of_val(groups) + size_of_val(ports) <= lookups * CACHE_LINE {
             prefetch(ports);
+            prefetch(groups);
+            prefetch(classes);
         }
     }
 
     /// Returns the equal-cost ports towards `host`. The list is empty if the host is unreachable.
     #[inline(always)]
     pub fn ports_to<'a>(&'a self, host: NodeId, topology: &'a Topology) -> &'a [PortId] {
-        let Destination { class, member, ref last_hop } = topology.twins.destinations[host.index()];
-        if (class, member) == self.own {
-            return &std::slice::from_ref(last_hop)
-                [..usize::from(*last_hop != PortId::OUT_OF_BAND)];
-        }
-        let (start, end) = match self.ranges[class as usize] {
-            (first, BY_MEMBER) => self.ranges[first as usize + usize::from(member)],
-            range => range,
+        let table = self.table(topology);
+        let (destination, (start, len)) = table.look_up(host);
+        let ports = match table.is_own(destination) {
+            true => std::slice::from_ref(&table.destinations[host.index()].last_hop),
+            false => &self.ports[start as usize..][..len as usize],
         };
-        &self.ports[start as usize..end as usize]
+        if ports == [PortId::OUT_OF_BAND] { &[] } else { ports }
+    }
+
+    /// Returns the ports of a `group` of this table.
+    #[inline(always)]
+    pub fn ports_in(&self, group: EcmpGroup) -> &[PortId] {
+        &self.ports[group.start..][..group.len]
+    }
+
+    #[inline(always)]
+    pub fn table<'a>(&'a self, topology: &'a Topology) -> Table<'a> {
+        let Self { own, classes, groups, ports } = self;
+        Table { own: *own, classes, groups, ports, destinations: &topology.twins.destinations }
+    }
+}
+
+/// Returns the range of the `ports` from `start` on.
+fn range_from(start: u32, ports: &[PortId]) -> (u32, u32) {
+    match ports.len() as u32 - start {
+        0 => NO_WAY,
+        len => (start, len),
     }
 }
 
@@ -310,6 +432,6 @@ mod tests {
         }
         let topology =
             Topology::new(&Vec::from_iter((0..leaf(2, 2)).map(|it| it >= hosts)), &links);
-        assert_eq!(Routes::of(NodeId(leaf(2, 0) as u32), &topology).ranges.len(), leaves);
+        assert_eq!(Routes::of(NodeId(leaf(2, 0) as u32), &topology).classes.len(), leaves);
     }
 }

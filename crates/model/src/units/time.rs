@@ -32,6 +32,12 @@ impl Time {
         self.elapsed().as_nanos()
     }
 
+    /// Adds a `span` where the sum is known to fit, which saves the test for [`Self::NEVER`].
+    #[inline(always)]
+    pub(crate) const fn after_short(self, span: Duration) -> Self {
+        Self(self.0 + span.0)
+    }
+
     /// Returns the first multiple of `period` that is strictly later than this time.
     pub fn next_multiple(self, period: Duration) -> Self {
         Self(self.0 - self.0 % period.0) + period

@@ -8,7 +8,7 @@
 
 use std::hint::select_unpredictable;
 
-use super::SharedBuffer;
+use super::{IngressPg, SharedBuffer};
 use crate::settings::SwitchSettings;
 use crate::switch::port_priority_table::PgId;
 use crate::units::{Bytes, Time};
@@ -54,6 +54,35 @@ impl Default for Candidates {
 }
 
 impl Candidates {
+    /// Keeps the packet that was charged `now` as a candidate, after which the buffer seems to have `held` so much.
+    /// Returns false if there is no room, or if its PG has a candidate already.
+    #[cold]
+    #[inline(never)]
+    pub fn add(
+        &mut self,
+        (id, pg): (PgId, &mut IngressPg),
+        held: Bytes,
+        reserve: Bytes,
+        now: Time,
+    ) -> bool {
+        let number = self.len;
+        if number >= CAPACITY {
+            return false;
+        }
+        let mut candidate = Candidate { held: held + self.all_left, ..Candidate::default() };
+        if pg.shared_bytes.saturating_sub(reserve) > pg.pool_peak {
+            let earlier = self.entries[..number].get(usize::from(pg.candidate));
+            if earlier.is_some_and(|it| it.pg == id && it.shared_bytes > Bytes::ZERO) {
+                return false;
+            }
+            (candidate.pg, candidate.shared_bytes) = (id, pg.shared_bytes);
+            pg.candidate = number as u8;
+        }
+        (self.entries[number], self.times[number]) = (candidate, now);
+        (self.len, self.last_at) = (number + 1, now);
+        true
+    }
+
     /// Returns whether a departure `at` this time preceded any candidate.
     #[inline(always)]
     pub fn come_after(&self, at: Time) -> bool {
@@ -61,7 +90,7 @@ impl Candidates {
     }
 
     /// Takes a packet off what the buffer held for the candidates that [come after](Self::come_after) it.
-    #[inline(always)]
+    #[cold]
     pub fn correct_held(&mut self, left_at: Time, size: Bytes) {
         let mut first = 0;
         for step in (0..CAPACITY.ilog2()).rev().map(|bit| 1 << bit) {
@@ -72,9 +101,11 @@ impl Candidates {
         self.all_left += size;
     }
 
-    /// Does likewise for the candidate of the packet's `pg`, which has this `number` if there is one.
-    #[inline(always)]
-    pub fn correct_pg(&mut self, pg: PgId, number: u8, left_at: Time, size: Bytes) {
+    /// Does that, and likewise for the candidate of the packet's `pg`, which has this `number` if there is one.
+    #[cold]
+    #[inline(never)]
+    pub fn correct(&mut self, pg: PgId, number: u8, left_at: Time, size: Bytes) {
+        self.correct_held(left_at, size);
         let number = usize::from(number) % CAPACITY;
         let entry = &mut self.entries[number];
         let applies = (entry.pg == pg) & (left_at < self.times[number]);
@@ -93,29 +124,10 @@ impl SharedBuffer {
         pg.pool_peak = pg.pool_peak.max(pg.in_pool(settings));
     }
 
-    /// Keeps the packet that was charged `now` as a candidate. Returns false if there is no room, or if
-    /// its PG has a candidate already.
+    /// See [`Candidates::add`].
     #[inline(always)]
     pub fn add_candidate(&mut self, ingress: PgId, now: Time, settings: &SwitchSettings) -> bool {
-        let number = self.candidates.len;
-        if number >= CAPACITY {
-            return false;
-        }
-        let held = self.held + self.candidates.all_left;
-        let mut candidate = Candidate { held, ..Candidate::default() };
-        let pg = self.pgs.occupied(ingress);
-        if pg.in_pool(settings) > pg.pool_peak {
-            let earlier = self.candidates.entries[..number].get(usize::from(pg.candidate));
-            if earlier.is_some_and(|it| it.pg == ingress && it.shared_bytes > Bytes::ZERO) {
-                return false;
-            }
-            (candidate.pg, candidate.shared_bytes) = (ingress, pg.shared_bytes);
-            pg.candidate = number as u8;
-        }
-        let candidates = &mut self.candidates;
-        (candidates.entries[number], candidates.times[number]) = (candidate, now);
-        (candidates.len, candidates.last_at) = (number + 1, now);
-        true
+        self.candidates.add((ingress, self.pgs.occupied(ingress)), self.held, settings.reserve, now)
     }
 
     /// Raises the peaks to the candidates, now that all ports have caught up.

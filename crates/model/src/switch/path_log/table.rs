@@ -1,26 +1,25 @@
 //! The entries of a path log: one for each QP and pair of ports, within one interval.
 //!
 //! An entry is seldom in the cache, and a library's map cannot prefetch one. So this is a table with open addressing,
-//! whose entries take half a cache line. Packets are noted in a short list, and then all their entries are prefetched
-//! at once, which lets the misses overlap. `journal/1050-a-cheaper-log-of-paths.md` has the gain.
+//! whose entries take half a cache line. A packet's entry is prefetched as the packet is noted in a short list, and
+//! is updated later. `journal/1050-a-cheaper-log-of-paths.md` has the gain.
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{NodeId, PortId, Priority, QpId};
+use crate::descriptor::Connection;
+use crate::ids::PortId;
+use crate::prefetch::prefetch_item;
 use crate::record::{PathUse, PortGroup};
-use crate::units::{ByteTime, Bytes, Duration, Time};
+use crate::units::{Bytes, Duration, Time};
 
 /// How many packets are noted before their entries are updated.
-const MAX_NOTES: usize = 32;
+const MAX_NOTES: usize = 64;
 
 /// The least number of slots. Their number is a power of two, and at most half are used.
 const MIN_SLOTS: usize = 16;
 
 /// The bits of [`Entry::ports`] that tell the ports of a block apart.
 const WITHIN_BLOCKS: u32 = (PortGroup::MAX_SPREAD as u32 - 1) * 0x1_0001;
-
-/// A packet's wait is counted only up to one interval.
-const MAX_WAIT_PICOS: u32 = PathUse::INTERVAL.as_picos() as u32;
 
 const _: () = assert!(PathUse::MAX_SPAN.as_picos() <= u32::MAX as u64);
 
@@ -29,11 +28,7 @@ const _: () = assert!(PathUse::MAX_SPAN.as_picos() <= u32::MAX as u64);
 pub(super) struct PathTable {
     /// The start of the interval.
     start: Time,
-    /// The packets that are not yet in the `entries`.
-    notes: Vec<Note>,
     entries: Entries,
-    /// For each port, the time that it takes to send a byte.
-    byte_times: Vec<ByteTime>,
     /// How many ports a switch must have for the entries that came from a checkpoint.
     restored_ports: usize,
 }
@@ -43,31 +38,46 @@ struct Entries {
     slots: Vec<Entry>,
     /// If each block of ports shares an entry, this has a bit for each ingress and each egress port of each slot.
     ports_in_blocks: Option<Vec<[u64; 2]>>,
+    /// The bits of [`Entry::ports`] that tell entries apart.
+    port_mask: u32,
     used: usize,
 }
 
-/// One packet at the switch. The fields that it shares with [`Entry`] are described there.
+/// The packets that are not yet in the entries of the table that noted them.
+#[derive(Debug, Default)]
+pub(in crate::switch) struct Notes(Vec<Note>);
+
+/// One packet's part of an [`Entry`], where most of the fields are described.
 #[derive(Debug, Clone, Copy)]
 struct Note {
-    connection: u64,
+    connection: Connection,
     ports: u32,
-    priority: Priority,
     from: u32,
+    until: u32,
     bytes: u32,
-    /// What is ahead of it in its queue.
-    depth: Bytes,
+    hash: usize,
 }
 
-/// A [`PathUse`], or one packet's part of it.
-#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+/// A packet at its egress port. It cannot leave before its `wait` is over, so a pause that begins within that time
+/// holds it up.
+#[derive(Clone, Copy)]
+pub(in crate::switch) struct Visit {
+    pub connection: Connection,
+    /// The ingress port and the egress port.
+    pub ports: (PortId, PortId),
+    pub wait: Duration,
+    /// Its size on the wire, or zero unless it has just arrived.
+    pub bytes: Bytes,
+}
+
+/// A [`PathUse`].
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 #[repr(align(32))]
 struct Entry {
-    /// The sender in the high half, and its QP in the low one.
-    connection: u64,
+    /// It is [`Connection::NONE`] in a slot that is not used.
+    connection: Connection,
     /// The ingress port in the high half, and the egress port in the low one.
     ports: u32,
-    priority: Priority,
-    is_used: bool,
     /// The times are in picoseconds since the start of the interval.
     from: u32,
     until: u32,
@@ -75,9 +85,22 @@ struct Entry {
 }
 
 impl Entry {
+    const UNUSED: Self =
+        Self { connection: Connection::NONE, ports: 0, from: 0, until: 0, bytes: Bytes::ZERO };
+
     #[inline(always)]
-    fn key(&self) -> (u64, Priority, u32) {
-        (self.connection, self.priority, self.ports)
+    fn key(&self) -> (Connection, u32) {
+        (self.connection, self.ports)
+    }
+
+    /// Compares keys without a branch.
+    #[inline(always)]
+    fn has_key_of(&self, other: &Self) -> bool {
+        (self.connection.0 ^ other.connection.0) | u64::from(self.ports ^ other.ports) == 0
+    }
+
+    fn is_used(&self) -> bool {
+        self.connection != Connection::NONE
     }
 }
 
@@ -88,112 +111,103 @@ fn split(ports: u32) -> [u16; 2] {
 }
 
 impl PathTable {
-    /// Creates a table for ports with these `byte_times`. If it `shares_entries`, all ports in a block of
-    /// [`PortGroup::MAX_SPREAD`] count as one.
-    pub fn new(shares_entries: bool, byte_times: Vec<ByteTime>) -> Self {
-        Saved { shares_entries, start: Time::ZERO, byte_times, entries: Vec::new() }.into()
+    /// Creates an empty table. If it `shares_entries`, all ports in a block of [`PortGroup::MAX_SPREAD`] count as one.
+    pub fn new(shares_entries: bool) -> Self {
+        Saved { shares_entries, start: Time::ZERO, entries: Vec::new() }.into()
     }
 
     /// Whether the table fits a switch with this many `ports`.
     pub fn fits(&self, ports: usize) -> bool {
-        self.byte_times.len() == ports && self.restored_ports <= ports
+        self.restored_ports <= ports
     }
 
     /// Whether the table's interval is over at this time.
     #[inline(always)]
     pub fn has_expired(&self, now: Time) -> bool {
-        now >= self.start + PathUse::INTERVAL
+        now >= self.start.after_short(PathUse::INTERVAL)
     }
 
-    /// Notes that a packet is at `egress` from `now`, which is in the table's interval. It cannot leave before the
-    /// `depth` ahead of it has, so a pause that begins within that time holds it up.
+    /// Adds a `visit` that begins `now`, which is in the table's interval.
+    pub fn add(&mut self, visit: Visit, now: Time) {
+        self.entries.add_all(&[self.note_of(visit, now)]);
+    }
+
+    /// Does as [`Self::add`], but only starts loading the entry. The `notes` must be [taken](Self::take_notes) before
+    /// anything else is done with the table.
     #[inline(always)]
-    pub fn note(
-        &mut self,
-        (src, qp, priority): (NodeId, QpId, Priority),
-        (ingress, egress): (PortId, PortId),
-        (now, depth): (Time, Bytes),
-        bytes: Bytes,
-    ) {
-        self.notes.push(Note {
-            connection: u64::from(src.0) << u32::BITS | u64::from(qp.0),
-            ports: u32::from(ingress.0) << u16::BITS | u32::from(egress.0),
-            priority,
-            from: (now - self.start).as_picos() as u32,
-            bytes: bytes.0 as u32,
-            depth,
-        });
-        if self.notes.len() >= MAX_NOTES {
-            self.update_entries();
+    pub fn note(&mut self, visit: Visit, now: Time, notes: &mut Notes) {
+        let note = self.note_of(visit, now);
+        self.entries.prefetch(note.hash);
+        if notes.0.len() == notes.0.capacity() {
+            self.make_room(notes);
+        }
+        notes.0.push(note);
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn make_room(&mut self, notes: &mut Notes) {
+        self.take_notes(notes);
+        notes.0.reserve_exact(MAX_NOTES);
+    }
+
+    /// Moves the `notes` into the entries.
+    #[inline(always)]
+    pub fn take_notes(&mut self, notes: &mut Notes) {
+        if !notes.0.is_empty() {
+            self.entries.add_all(&notes.0);
+            notes.0.clear();
         }
     }
 
-    /// Moves the notes into the entries.
-    #[inline(never)]
-    fn update_entries(&mut self) {
-        let Self { notes, entries, byte_times, .. } = self;
-        let mask = if entries.ports_in_blocks.is_some() { !WITHIN_BLOCKS } else { u32::MAX };
-        let mut hashes = [0; MAX_NOTES];
-        for (hash, note) in hashes.iter_mut().zip(&*notes) {
-            *hash = hash_of(note.connection, note.ports & mask);
-            entries.prefetch(*hash);
-        }
-        for (&hash, &Note { connection, ports, priority, from, bytes, depth }) in
-            hashes.iter().zip(&*notes)
-        {
-            let wait =
-                byte_times[usize::from(split(ports)[1])].times_at_most(depth, MAX_WAIT_PICOS);
-            let (until, bytes) = (from + wait, Bytes(bytes.into()));
-            let part = Entry {
-                connection,
-                ports: ports & mask,
-                priority,
-                is_used: true,
-                from,
-                until,
-                bytes,
-            };
-            entries.add(hash, part, || split(ports).map(|it| 1 << (it % PortGroup::MAX_SPREAD)));
-        }
-        notes.clear();
+    #[inline(always)]
+    fn note_of(&self, Visit { connection, ports, wait, bytes }: Visit, now: Time) -> Note {
+        let from = now.elapsed().as_picos().wrapping_sub(self.start.elapsed().as_picos()) as u32;
+        let until = from + wait.min(PathUse::INTERVAL).as_picos() as u32;
+        let ports = u32::from(ports.0.0) << u16::BITS | u32::from(ports.1.0);
+        let hash = hash_of(connection, ports & self.entries.port_mask);
+        Note { connection, ports, from, until, bytes: bytes.0 as u32, hash }
     }
 
     /// Takes all the entries, and begins the interval that has this time.
     pub fn restart(&mut self, now: Time) -> impl Iterator<Item = PathUse> + use<> {
-        self.update_entries();
         let entries = self.entries.sorted();
         self.entries =
             Entries::with_room_for(entries.len(), self.entries.ports_in_blocks.is_some());
         let next_start = now.next_multiple(PathUse::INTERVAL) - PathUse::INTERVAL;
         let start = std::mem::replace(&mut self.start, next_start);
         let at = move |picos: u32| start + Duration::from_picos(picos.into());
-        entries.into_iter().map(move |(entry, bits)| PathUse {
-            src: NodeId((entry.connection >> u32::BITS) as u32),
-            qp: QpId(entry.connection as u32),
-            priority: entry.priority,
-            ingress: group_of(split(entry.ports)[0], bits[0]),
-            egress: group_of(split(entry.ports)[1], bits[1]),
-            from: at(entry.from),
-            until: at(entry.until),
-            bytes: entry.bytes,
+        entries.into_iter().map(move |(entry, bits)| {
+            let (src, qp, priority) = entry.connection.parts();
+            PathUse {
+                src,
+                qp,
+                priority,
+                ingress: group_of(split(entry.ports)[0], bits[0]),
+                egress: group_of(split(entry.ports)[1], bits[1]),
+                from: at(entry.from),
+                until: at(entry.until),
+                bytes: entry.bytes,
+            }
         })
     }
 }
 
-/// Returns the hash of an entry, by Fibonacci hashing.
+/// Returns the hash of an entry, by folding a product.
 #[inline(always)]
-fn hash_of(connection: u64, ports: u32) -> usize {
+fn hash_of(Connection(connection): Connection, ports: u32) -> usize {
     const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
-    let mixed = connection.wrapping_mul(GOLDEN).rotate_left(u32::BITS) ^ u64::from(ports);
-    (mixed.wrapping_mul(GOLDEN) >> u32::BITS) as usize
+    let mixed = u128::from(connection ^ GOLDEN) * u128::from(GOLDEN ^ u64::from(ports));
+    (mixed as u64 ^ (mixed >> u64::BITS) as u64) as usize
 }
 
 impl Entries {
     fn with_room_for(entries: usize, shares_entries: bool) -> Self {
         let slots = (2 * entries).next_power_of_two().max(MIN_SLOTS);
         Self {
-            slots: vec![Entry::default(); slots],
+            slots: vec![Entry::UNUSED; slots],
             ports_in_blocks: shares_entries.then(|| vec![[0; 2]; slots]),
+            port_mask: if shares_entries { !WITHIN_BLOCKS } else { u32::MAX },
             used: 0,
         }
     }
@@ -207,32 +221,62 @@ impl Entries {
     #[inline(always)]
     fn prefetch(&self, hash: usize) {
         let position = self.position(hash, 0);
-        crate::prefetch(&self.slots[position]);
+        prefetch_item(&self.slots, position);
         if let Some(ports) = &self.ports_in_blocks {
-            crate::prefetch(&ports[position][0]);
+            prefetch_item(ports, position);
         }
     }
 
-    /// Adds `part` to its entry. `bits` gives its ports within their blocks.
     #[inline(always)]
-    fn add(&mut self, hash: usize, part: Entry, bits: impl FnOnce() -> [u64; 2]) {
+    fn add_all(&mut self, notes: &[Note]) {
+        match self.ports_in_blocks {
+            Some(_) => self.add_each::<true>(notes),
+            None => self.add_each::<false>(notes),
+        }
+    }
+
+    /// Adds the `notes` to their entries, in a table that `SHARES` entries or not.
+    #[inline(never)]
+    fn add_each<const SHARES: bool>(&mut self, notes: &[Note]) {
+        let mask = if SHARES { !WITHIN_BLOCKS } else { u32::MAX };
+        for &Note { connection, ports, from, until, bytes, hash } in notes {
+            let part =
+                Entry { connection, ports: ports & mask, from, until, bytes: Bytes(bytes.into()) };
+            let bits = || split(ports).map(|it| 1 << (it % PortGroup::MAX_SPREAD));
+            // Most entries are in one of their first two slots, and which one is unpredictable.
+            let first = self.position(hash, 0);
+            let position = first ^ usize::from(!self.slots[first].has_key_of(&part));
+            if self.slots[position].has_key_of(&part) {
+                self.merge(position, &part, SHARES.then(bits));
+            } else {
+                self.add(hash, part, bits());
+            }
+        }
+    }
+
+    /// Adds `part` to the entry at `position`. `bits` gives its ports within their blocks.
+    #[inline(always)]
+    fn merge(&mut self, position: usize, part: &Entry, bits: Option<[u64; 2]>) {
+        let entry = &mut self.slots[position];
+        entry.until = entry.until.max(part.until);
+        entry.bytes.0 += part.bytes.0;
+        if let Some((bits, ports)) = bits.zip(self.ports_in_blocks.as_mut()) {
+            ports[position] = [0, 1].map(|side| ports[position][side] | bits[side]);
+        }
+    }
+
+    /// Does as [`Self::merge`] after a search, or makes `part` a new entry.
+    #[cold]
+    #[inline(never)]
+    fn add(&mut self, hash: usize, part: Entry, bits: [u64; 2]) {
         for step in 0.. {
             let position = self.position(hash, step);
-            let entry = &mut self.slots[position];
-            if !entry.is_used {
-                std::hint::cold_path();
-                *entry = part;
-                return self.finish_insertion(position, bits());
+            if !self.slots[position].is_used() {
+                self.slots[position] = part;
+                return self.finish_insertion(position, bits);
             }
-            if entry.key() == part.key() {
-                entry.until = entry.until.max(part.until);
-                entry.bytes += part.bytes;
-                if let Some(ports) = &mut self.ports_in_blocks {
-                    let ([ingress, egress], more) = (&mut ports[position], bits());
-                    *ingress |= more[0];
-                    *egress |= more[1];
-                }
-                return;
+            if self.slots[position].has_key_of(&part) {
+                return self.merge(position, &part, Some(bits));
             }
         }
     }
@@ -255,14 +299,14 @@ impl Entries {
         shares_entries: bool,
     ) -> Self {
         let mut all = Self::with_room_for(count, shares_entries);
-        entries.for_each(|(it, bits)| all.add(hash_of(it.connection, it.ports), it, || bits));
+        entries.for_each(|(it, bits)| all.add(hash_of(it.connection, it.ports), it, bits));
         all
     }
 
     fn iter(&self) -> impl Iterator<Item = (Entry, [u64; 2])> {
         let bits =
             |position: usize| self.ports_in_blocks.as_ref().map_or([1; 2], |it| it[position]);
-        let used = self.slots.iter().enumerate().filter(|(_, entry)| entry.is_used);
+        let used = self.slots.iter().enumerate().filter(|(_, entry)| entry.is_used());
         used.map(move |(position, &entry)| (entry, bits(position)))
     }
 
@@ -286,21 +330,19 @@ fn group_of(base: u16, bits: u64) -> PortGroup {
 struct Saved {
     shares_entries: bool,
     start: Time,
-    byte_times: Vec<ByteTime>,
     entries: Vec<(Entry, [u64; 2])>,
 }
 
 impl From<PathTable> for Saved {
-    fn from(mut table: PathTable) -> Self {
-        table.update_entries();
-        let PathTable { start, entries, byte_times, .. } = table;
+    fn from(table: PathTable) -> Self {
+        let PathTable { start, entries, .. } = table;
         let shares_entries = entries.ports_in_blocks.is_some();
-        Self { shares_entries, start, byte_times, entries: entries.sorted() }
+        Self { shares_entries, start, entries: entries.sorted() }
     }
 }
 
 impl From<Saved> for PathTable {
-    fn from(Saved { shares_entries, start, byte_times, entries }: Saved) -> Self {
+    fn from(Saved { shares_entries, start, entries }: Saved) -> Self {
         let groups =
             entries.iter().flat_map(|(entry, bits)| split(entry.ports).into_iter().zip(*bits));
         let ports_for = |(base, bits): (u16, u64)| {
@@ -308,7 +350,7 @@ impl From<Saved> for PathTable {
         };
         let restored_ports = groups.map(ports_for).max().unwrap_or(0);
         let entries = Entries::of(entries.iter().copied(), entries.len(), shares_entries);
-        Self { start, notes: Vec::new(), entries, byte_times, restored_ports }
+        Self { start, entries, restored_ports }
     }
 }
 
@@ -319,6 +361,10 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::descriptor::Descriptor;
+    use crate::ids::{NodeId, Priority, QpId};
+    use crate::node_tests::harness::packet;
+    use crate::packet::{Kind, Packet};
     use crate::units::Rate;
 
     proptest! {
@@ -331,18 +377,23 @@ mod tests {
             ),
         ) {
             let byte_times = Vec::from_iter((0..200).map(|port| Rate::from_gbps(100.0 + f64::from(port)).byte_time()));
-            let (mut table, mut now) = (PathTable::new(shares_entries, byte_times.clone()), Time::ZERO);
-            let (mut given, mut expected) = (Vec::new(), BTreeMap::new());
+            let (mut table, mut now) = (PathTable::new(shares_entries), Time::ZERO);
+            let (mut given, mut expected, mut notes) = (Vec::new(), BTreeMap::new(), Notes::default());
             for ((src, qp, is_escaping), ports, gap, depth, size) in packets {
                 now = now + Duration::from_picos(gap);
                 let (src, qp, bytes) = (NodeId(src), QpId(qp), Bytes(size.into()));
                 let priority = if is_escaping { Priority::ESCAPE } else { Priority::ROCE };
                 let ([from_port, to_port], depth) = (ports.map(PortId), Bytes(depth));
                 if table.has_expired(now) {
+                    table.take_notes(&mut notes);
                     given.extend(table.restart(now));
                 }
-                table.note((src, qp, priority), (from_port, to_port), (now, depth), bytes);
+                let wait = byte_times[to_port.index()].times(depth);
+                let packet = Descriptor::from(Box::new(Packet { src, qp, priority, ..packet(Kind::Data, (0, 1), 0) }));
+                let connection = packet.header.connection();
+                table.note(Visit { connection, ports: (from_port, to_port), wait, bytes }, now, &mut notes);
                 if size == 0 {
+                    table.take_notes(&mut notes);
                     table = Saved::from(table).into();
                 prop_assert!(table.fits(200) && table.restored_ports > to_port.index());
                 }
@@ -352,12 +403,12 @@ mod tests {
                 let [ingress, egress] = [from_port, to_port].map(PortGroup::only);
                 let first = PathUse { src, qp, priority, ingress, egress, from: now, until: now, bytes: Bytes::ZERO };
                 let used = expected.entry(key).or_insert(first);
-                let wait = byte_times[to_port.index()].times(depth);
                 used.until = used.until.max(now + wait.min(PathUse::INTERVAL));
                 used.bytes += bytes;
                 used.ingress.insert(from_port);
                 used.egress.insert(to_port);
             }
+            table.take_notes(&mut notes);
             given.extend(table.restart(now));
             prop_assert_eq!(given, Vec::from_iter(expected.into_values()));
         }

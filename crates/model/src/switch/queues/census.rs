@@ -117,7 +117,7 @@ mod tests {
         let size = settings.in_cells(FRAME);
         for _ in 0..20_000 {
             let [pg, queue] = [0; 2].map(|_| (PortId(random.below(3) as u16), Priority::ROCE));
-            let queued = QueuedPacket::new(Box::new(packet(Kind::Data, (0, 1), 0)), pg.0);
+            let queued = QueuedPacket::new(Box::new(packet(Kind::Data, (0, 1), 0)).into(), pg.0);
             match random.below(10) {
                 0..3 => queues.open(queue).push(queued, size),
                 3 => queues.push_expedited(queue, queued, size),

@@ -1,7 +1,7 @@
 //! The invariants of a switch's egress queues.
 
 use super::Queues;
-use super::slots::{NONE, Slot};
+use super::slots::NONE;
 use crate::fabric::Fabric;
 use crate::ids::{PortId, PrioritySet};
 use crate::invariants::{Checked, invariant};
@@ -79,7 +79,7 @@ impl Queues {
                 let (mut bytes, mut over_limit_bytes) = (Bytes::ZERO, Bytes::ZERO);
                 let mut at = queue.head;
                 while at != NONE {
-                    let Slot::Filled(slot) = visit(at)? else {
+                    let Some(slot) = visit(at)? else {
                         return Err("a queue's list has an empty slot".to_owned());
                     };
                     bytes += slot.size(settings);
@@ -105,12 +105,8 @@ impl Queues {
                 );
             }
         }
-        let mut at = self.slots.first_free();
-        while at != NONE {
-            let &Slot::Free { next } = visit(at)? else {
-                return Err("a packet is in the list of free slots".to_owned());
-            };
-            at = next;
+        for &at in self.slots.free() {
+            invariant!(visit(at)?.is_none(), "a packet is in the list of free slots");
         }
         invariant!(is_listed.iter().all(|&seen| seen), "a slot is in none of its lists");
         Ok(())

@@ -8,21 +8,25 @@ use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
 
+use crate::descriptor::Descriptor;
 use crate::ids::{PortId, Priority};
-use crate::packet::Packet;
-use crate::prefetch::{prefetch, prefetch_start};
+use crate::prefetch::{prefetch_if, prefetch_item};
 use crate::settings::SwitchSettings;
+use crate::switch::port_priority_table::PgId;
 use crate::units::Bytes;
 
 /// The end of a list.
 pub(super) const NONE: u32 = u32::MAX;
+
+/// The free slot that will be filled after so many others is prefetched.
+const PREFETCH_DEPTH: usize = 4;
 
 const ONLY_FILLED: &str = "the list of a queue holds only filled slots";
 
 /// A packet in a queue.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(in crate::switch) struct QueuedPacket {
-    pub packet: Box<Packet>,
+    pub packet: Descriptor,
     pub ingress: PortId,
     /// The priority that the packet came in on. It differs from the packet's own in the escape
     /// class.
@@ -35,91 +39,86 @@ pub(in crate::switch) struct QueuedPacket {
 
 impl QueuedPacket {
     #[inline(always)]
-    pub fn new(packet: Box<Packet>, ingress: PortId) -> Self {
-        Self { charged_to: packet.priority, packet, ingress, is_expedited: false, next: NONE }
+    pub fn new(packet: Descriptor, ingress: PortId) -> Self {
+        Self::charged_to((ingress, packet.header.priority()), packet)
+    }
+
+    #[inline(always)]
+    pub fn charged_to((ingress, charged_to): PgId, packet: Descriptor) -> Self {
+        Self { packet, ingress, charged_to, is_expedited: false, next: NONE }
     }
 
     /// Returns the memory that the packet takes, in whole cells.
     #[inline(always)]
     pub fn size(&self, settings: &SwitchSettings) -> Bytes {
-        settings.in_cells(self.packet.frame())
+        settings.in_cells(self.packet.header.frame())
     }
 }
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) enum Slot {
-    Filled(QueuedPacket),
-    Free { next: u32 },
-}
-
-/// Numbered slots. Those that are free form a list.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) struct Slots {
-    all: Vec<Slot>,
-    first_free: u32,
+/// Numbered slots.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(in crate::switch) struct Slots {
+    all: Vec<Option<QueuedPacket>>,
+    /// The numbers of the empty ones. Unlike a linked list, this lets a slot be filled without being read.
+    free: Vec<u32>,
 }
 
 impl Slots {
-    pub fn new() -> Self {
-        Self { all: Vec::new(), first_free: NONE }
+    pub(super) fn all(&self) -> &[Option<QueuedPacket>] {
+        &self.all
     }
 
-    pub fn all(&self) -> &[Slot] {
-        &self.all
+    pub(super) fn free(&self) -> &[u32] {
+        &self.free
     }
 
     /// Returns the packet in a slot, unless the `number` is [`NONE`].
     #[inline(always)]
     pub fn get(&self, number: u32) -> Option<&QueuedPacket> {
-        match self.all.get(number as usize)? {
-            Slot::Filled(queued) => Some(queued),
-            Slot::Free { .. } => None,
-        }
-    }
-
-    pub fn first_free(&self) -> u32 {
-        self.first_free
+        self.all.get(number as usize)?.as_ref()
     }
 
     /// Puts a packet in a slot, and returns the slot's number.
     #[inline(always)]
     pub fn fill(&mut self, queued: QueuedPacket) -> u32 {
-        if self.first_free == NONE {
-            self.grow();
+        let number = self.free.pop().unwrap_or_else(|| self.grow());
+        // While queues grow, the free slots are ones that have long been unused.
+        if let Some(&coming) = self.free.get(self.free.len().wrapping_sub(PREFETCH_DEPTH)) {
+            self.prefetch(coming);
         }
-        let number = self.first_free;
-        let slot = &mut self.all[number as usize];
-        let Slot::Free { next } = *slot else { unreachable!("the slot is in the free list") };
-        *slot = Slot::Filled(queued);
-        self.first_free = next;
-        // While queues grow, the next free slot is one that has long been unused.
-        self.prefetch(next);
+        let empty = self.all[number as usize].replace(queued);
+        debug_assert!(empty.is_none());
+        std::mem::forget(empty);
         number
     }
 
     #[cold]
-    fn grow(&mut self) {
-        self.first_free = self.all.len() as u32;
-        self.all.push(Slot::Free { next: NONE });
+    fn grow(&mut self) -> u32 {
+        self.all.push(None);
+        self.all.len() as u32 - 1
     }
 
     /// Frees a slot. Returns its packet, and the number of the slot that followed it.
     #[inline(always)]
     pub fn take(&mut self, number: u32) -> (QueuedPacket, u32) {
-        let free = Slot::Free { next: std::mem::replace(&mut self.first_free, number) };
-        let Slot::Filled(queued) = std::mem::replace(&mut self.all[number as usize], free) else {
-            unreachable!("{ONLY_FILLED}")
-        };
+        self.free.push(number);
+        let queued = self.all[number as usize].take().expect(ONLY_FILLED);
         let next = queued.next;
         (QueuedPacket { next: NONE, ..queued }, next)
     }
 
-    /// Starts loading the packet of a slot into the cache, and the slot after it. The `number` may be
-    /// [`NONE`].
+    /// Starts loading the slots that will be filled next into the cache.
     #[inline(always)]
-    pub fn prefetch_packet(&self, number: u32) {
+    pub fn prefetch_free(&self) {
+        self.free.iter().rev().take(PREFETCH_DEPTH).for_each(|&number| self.prefetch(number));
+    }
+
+    /// Starts loading the packet of a slot into the cache if it is data, and the slot after it. The `number` may
+    /// be [`NONE`].
+    #[inline(always)]
+    pub fn prefetch_data(&self, number: u32) {
         if let Some(queued) = self.get(number) {
-            prefetch(&*queued.packet);
+            prefetch_if(queued.packet.header.is_data(), &*queued.packet);
             self.prefetch(queued.next);
         }
     }
@@ -127,7 +126,8 @@ impl Slots {
     /// Starts loading a slot into the cache. The `number` may be [`NONE`].
     #[inline(always)]
     pub fn prefetch(&self, number: u32) {
-        prefetch_start(&self.all[self.all.len().min(number as usize)..]);
+        // As a signed number, `NONE` is near the array. An address that is not mapped would cost a page walk.
+        prefetch_item(&self.all, number as i32 as usize);
     }
 }
 
@@ -143,17 +143,14 @@ impl Index<u32> for Slots {
 impl IndexMut<u32> for Slots {
     #[inline(always)]
     fn index_mut(&mut self, number: u32) -> &mut QueuedPacket {
-        let Slot::Filled(queued) = &mut self.all[number as usize] else {
-            unreachable!("{ONLY_FILLED}")
-        };
-        queued
+        self.all[number as usize].as_mut().expect(ONLY_FILLED)
     }
 }
 
 #[cfg(test)]
 mod tests {
     #[test]
-    fn four_slots_fill_one_cache_line() {
-        assert_eq!(size_of::<super::Slot>(), 16);
+    fn two_slots_fill_one_cache_line() {
+        assert_eq!(size_of::<Option<super::QueuedPacket>>(), 32);
     }
 }
