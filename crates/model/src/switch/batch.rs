@@ -15,6 +15,9 @@ use crate::settings::{Balance, Hash};
 use crate::topology::Route;
 use crate::units::Time;
 
+/// At most this many entries of an inbox are prefetched. The hardware picks up a longer sequence.
+const PREFETCHED_ENTRIES: usize = 512;
+
 /// The space in which a switch orders and routes the packets of a window. Switches that run in turn should share one,
 /// which then stays in the cache.
 #[derive(Debug, Default)]
@@ -78,7 +81,11 @@ impl Switch {
         SwitchScratch { sorter, routes, notes }: &'a mut SwitchScratch,
         cx: &Context<'_>,
     ) -> Batch<'a> {
+        prefetch(&entries[..entries.len().min(PREFETCHED_ENTRIES)]);
         self.router.prefetch_for(entries.len());
+        if self.has_telemetry && entries.len() > self.ports.len() / 2 {
+            self.transmitter.ecn_and_int.prefetch_rates();
+        }
         let (keys, origin) = sorter.order(entries, window);
         if routes.len() < keys.len() {
             routes.resize(keys.len(), Route::UNKNOWN);

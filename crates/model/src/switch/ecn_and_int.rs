@@ -54,6 +54,10 @@ impl EcnAndInt {
         }
     }
 
+    pub fn prefetch_rates(&self) {
+        crate::prefetch(&self.rates[..]);
+    }
+
     /// Marks a `packet` that leaves by `port` `at` this time, and leaves `depth` in its queue. It adds telemetry too,
     /// if the switch `stamps` that.
     #[inline(always)]
