@@ -6,7 +6,7 @@ use crate::ids::{NodeId, PortId, Priority, QpId};
 use crate::inboxes::Inboxes;
 use crate::message::{Message, Outcome};
 use crate::packet::{
-    Arrival, Frame, HostEvent, MessageTrailer, OutOfBandEvent, Packet, TransferEvent, TransferStep,
+    Arrival, HostEvent, MessageTrailer, OutOfBandEvent, Packet, TransferEvent, TransferStep,
 };
 use crate::packet_pool::PacketPool;
 use crate::record::{DropCause, Event, Record};

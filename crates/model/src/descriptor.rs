@@ -128,11 +128,6 @@ impl Header {
         self.flow
     }
 
-    #[inline(always)]
-    pub fn qp(self) -> QpId {
-        QpId((self.rest >> QP_SHIFT) as u32)
-    }
-
     /// See [`Packet::frame`].
     #[inline(always)]
     pub fn frame(self) -> Bytes {
@@ -286,7 +281,8 @@ mod tests {
             descriptor.header.count_hop();
             let (header, flow) = (descriptor.header, descriptor.header.flow());
             assert_eq!((flow.src(), flow.dst(), flow.entropy()), (src, dst, entropy));
-            assert_eq!((header.qp(), header.frame(), header.ttl()), (qp, Bytes(65_535), ttl));
+            assert_eq!((header.frame(), header.ttl()), (Bytes(65_535), ttl));
+            assert_eq!(header.connection().parts(), (src, qp, priority));
             assert_eq!(header.class(), Class::ordinary(priority));
             assert!(!header.is_data() && !header.counts_as_transmission());
             assert_eq!(descriptor.clone().open().ttl, ttl);

@@ -7,7 +7,7 @@ use crate::context::Context;
 use crate::fabric::Fabric;
 use crate::fault::FaultEvent;
 use crate::ids::PortId;
-use crate::packet::{Frame, Packet};
+use crate::packet::Frame;
 use crate::timer_queue::TimerQueue;
 use crate::units::{Bytes, Time};
 
@@ -15,10 +15,6 @@ use crate::units::{Bytes, Time};
 pub(crate) trait Device {
     /// Handles a frame of any kind that has arrived on `port` at `cx.now`.
     fn receive(&mut self, port: PortId, frame: Frame, cx: &mut Context<'_>);
-    /// Handles a packet, as [`Self::receive`] would. Nearly all frames are packets, so this fast
-    /// path also tells the caller whether it needs to call [`Self::next_timer`] again.
-    fn receive_packet(&mut self, port: PortId, packet: Box<Packet>, cx: &mut Context<'_>)
-    -> Timers;
     /// Returns when the device's earliest timer expires, or [`Time::NEVER`] if it has none.
     fn next_timer(&self) -> Time;
     /// Handles at least one of the timers that expire at `cx.now`, which equals
@@ -29,13 +25,6 @@ pub(crate) trait Device {
     fn progress(&self, fabric: &Fabric) -> ProgressCounters;
     /// Ends the run: records the device's totals, and any work that it has not finished.
     fn finish(self, cx: &mut Context<'_>);
-}
-
-/// Whether handling a packet may have changed the result of [`Device::next_timer`].
-#[derive(PartialEq, Eq)]
-pub(crate) enum Timers {
-    Unchanged,
-    MayHaveChanged,
 }
 
 /// Counters that show how far a set of nodes has got. The engine adds them up over all nodes at

@@ -7,13 +7,13 @@
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
-use crate::device::{Device, ProgressCounters, Timers};
+use crate::device::{Device, ProgressCounters};
 use crate::fabric::Fabric;
 use crate::fault::FaultEvent;
 use crate::ids::{MessageId, NodeId, PortId};
 use crate::invariants::{CheckDepth, Checked};
 use crate::nic::{Cqe, Nic};
-use crate::packet::{Frame, OutOfBandEvent, Packet};
+use crate::packet::{Frame, OutOfBandEvent};
 use crate::record::Record;
 use crate::runner::WorkloadRunner;
 use crate::timer_queue::TimerQueue;
@@ -208,23 +208,14 @@ impl Host {
 impl Device for Host {
     fn receive(&mut self, port: PortId, frame: Frame, cx: &mut Context<'_>) {
         match frame {
-            Frame::Packet(packet) => _ = self.receive_packet(port, packet, cx),
+            Frame::Packet(packet) => {
+                self.nic.receive_packet(port, packet, cx);
+                self.end_event(cx);
+            }
             Frame::Pfc(frame) => self.nic.receive_pfc(port, *frame, cx),
             Frame::Control(control) => self.nic.receive_control(port, &control, cx),
             Frame::OutOfBand(event) => self.add_event(cx.now, *event),
         }
-    }
-
-    #[inline(always)]
-    fn receive_packet(
-        &mut self,
-        port: PortId,
-        packet: Box<Packet>,
-        cx: &mut Context<'_>,
-    ) -> Timers {
-        self.nic.receive_packet(port, packet, cx);
-        self.end_event(cx);
-        Timers::MayHaveChanged
     }
 
     #[inline(always)]

@@ -4,7 +4,7 @@ use super::host_loop::run_host;
 use super::switch_loop::run_switch;
 use super::{AnyDevice, Node};
 use crate::context::{Context, Outbox};
-use crate::device::{Device, Timers};
+use crate::device::Device;
 use crate::fabric::Fabric;
 use crate::ids::PortId;
 use crate::inboxes::InboxEntry;
@@ -129,10 +129,9 @@ pub(super) fn filter_and_receive(
     port: PortId,
     frame: Frame,
     cx: &mut Context<'_>,
-) -> Timers {
+) {
     let arrival = Arrival { at: cx.now, node: cx.node, port, frame };
     if !filter.is_some_and(|it| it.should_drop(&arrival, cx)) {
         device.receive(port, arrival.frame, cx);
     }
-    Timers::MayHaveChanged
 }

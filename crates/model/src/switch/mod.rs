@@ -47,7 +47,7 @@ use std::hint::cold_path;
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
-use crate::device::{Device, ProgressCounters, Timers};
+use crate::device::{Device, ProgressCounters};
 use crate::fabric::Fabric;
 use crate::fault::{self, FaultEvent};
 use crate::ids::{NodeId, PortId, Priority};
@@ -178,24 +178,13 @@ impl Switch {
 impl Device for Switch {
     fn receive(&mut self, port: PortId, frame: Frame, cx: &mut Context<'_>) {
         match frame {
-            Frame::Packet(packet) => _ = self.receive_packet(port, packet, cx),
+            Frame::Packet(packet) => self.forward(port, packet.into(), Route::UNKNOWN, cx),
             Frame::Pfc(frame) => {
                 self.ports[port.index()].receive_pfc(*frame, &mut self.pfc_timers, cx);
             }
             Frame::Control(control) => self.receive_control(port, *control, cx),
             Frame::OutOfBand(_) => unreachable!("out-of-band events pass only between hosts"),
         }
-    }
-
-    #[inline(never)]
-    fn receive_packet(
-        &mut self,
-        port: PortId,
-        packet: Box<Packet>,
-        cx: &mut Context<'_>,
-    ) -> Timers {
-        self.forward(port, packet.into(), Route::UNKNOWN, cx);
-        Timers::MayHaveChanged
     }
 
     #[inline]
