@@ -5,13 +5,14 @@ use std::cmp::Reverse;
 use fabric_fluid::Signals;
 use fabric_measure::{Metric, MetricKey};
 use fabric_model::random::Random;
-use fabric_model::units::Time;
+use fabric_model::units::{Duration, Time};
 use fabric_records::{Load, LoadKind};
 use itertools::Itertools;
+use rustc_hash::FxHashMap;
 
 use crate::combine::FluidRun;
 use crate::span::Span;
-use crate::survey::Operation;
+use crate::survey::{MAX_TAGS, Operation};
 use crate::window::warm_up;
 
 /// The purpose of a window around the beginning or the end of a fault.
@@ -81,6 +82,11 @@ pub(crate) fn of(run: &FluidRun<'_>, keys: &[MetricKey]) -> Vec<Candidates> {
         list(OF_A_FAULT, true, faults(run)),
         list("dropped packets", asks(&[Overflow, Drops], None), drops),
     ];
+    // Senders that go by telemetry drift apart when they share a NIC, and fill queues. All are alike in the fluid model.
+    if run.can_look_back && run.experiment.fabric.needs.telemetry {
+        let is_decisive = keys.is_empty() || asks(&[PeakBuffer, PeakQueue], None);
+        lists.push(list("collectives that overlap", is_decisive, overlaps(run)));
+    }
     for load in &run.summary.loads {
         let (noun, [median, tails @ ..]) = match load.kind {
             LoadKind::Reads => ("read", [ReadP50, ReadP99, ReadMax]),
@@ -133,6 +139,31 @@ fn faults(run: &FluidRun<'_>) -> Vec<Span> {
     let faults = || run.experiment.fabric.faults.iter();
     let times = faults().map(|it| it.from).sorted().chain(faults().map(|it| it.until).sorted());
     times.filter(|&time: &Time| time < run.survey.end()).dedup().map(Span::at).collect()
+}
+
+/// Returns the longest times for which two collectives of one rank use the network together.
+fn overlaps(run: &FluidRun<'_>) -> Vec<Span> {
+    let is_on_network =
+        |tag: &str| run.tags_under(tag).iter().any(|&it| !run.survey.is_off_network(it));
+    let tags = Vec::from_iter(
+        run.experiment.tags.iter().take(MAX_TAGS as usize).filter(|it| is_on_network(it)),
+    );
+    let (mut latest, mut found) = (FxHashMap::<u32, Span>::default(), Vec::new());
+    // Without the table there are only fewer candidates, and measuring has read it already.
+    _ = run.records.operations.for_each(|row| {
+        let counts = row.collective.is_some()
+            && tags.iter().any(|it| Some(it.as_str()) == row.tag.as_deref());
+        let Some((from_ns, until_ns)) = row.began_ns.zip(row.ended_ns).filter(|_| counts) else {
+            return;
+        };
+        let span = Span::of_nanos(from_ns, until_ns);
+        if let Some(last) =
+            latest.insert(row.host, span).filter(|it| it.overlap(span) > Duration::ZERO)
+        {
+            found.push(Span { from: last.from.max(span.from), until: last.until.min(span.until) });
+        }
+    });
+    found.into_iter().k_smallest_by_key(MAX_CANDIDATES, |it| (Reverse(it.length()), *it)).collect()
 }
 
 /// Returns the reads or writes of `load` around the one that this `share` of them is slower than. That one and

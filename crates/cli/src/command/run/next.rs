@@ -5,11 +5,12 @@ use std::path::Path;
 use fabric_bench::verdict::{Certainty, Grade, RequirementStatus, SchemeResult};
 use fabric_bench::{Results, Scenario, SeedCount, Verdict};
 use fabric_model::schemes::AnyScheme;
-use fabric_records::Run;
+use fabric_records::{Engine, Run};
 use serde::{Serialize, Serializer};
 use serde_json::json;
 
-use super::Args;
+use super::{Args, long_run};
+use crate::describe::estimate::rough_time;
 
 const PROGRAM: &str = "fabric-bench";
 /// `docs/verdict.md` asks for at least this many seeds before a decision.
@@ -27,15 +28,6 @@ pub struct NextStep {
     pub purpose: String,
     /// The arguments of `fabric-bench`. Each flag is joined to its value, and quoted for a shell.
     arguments: Vec<String>,
-}
-
-/// Returns the flag that gives a run more packets than this `coverage`.
-fn more_packets(coverage: f64) -> String {
-    match (400.0 * coverage).ceil() {
-        0.0 => "--engine sampled".to_owned(),
-        100.0.. => "--engine packet".to_owned(),
-        percent => format!("--coverage {percent}%"),
-    }
 }
 
 impl NextStep {
@@ -97,7 +89,16 @@ impl NextStep {
             return Self::new(purpose, again("run", schemes, more));
         }
         if let Some(unsure) = undecided(verdict, chosen) {
-            return Self::to_decide(again("run", schemes, seeds(args.seeds)), own, unsure);
+            let few = contenders(verdict, chosen).filter(|it| !is_folder && it.iter().all(is_own));
+            let all =
+                Vec::from_iter(verdict.schemes.iter().map(|it| it.scheme.clone()).filter(is_own));
+            let seconds = scenario.filter(|_| args.cluster.is_none()).and_then(|it| {
+                let seeds = verdict.seeds.len() as u64;
+                long_run::seconds_with_packets(args, it, few.as_ref().unwrap_or(&all), seeds)
+            });
+            let on = |schemes| again("run", schemes, seeds(args.seeds));
+            let commands = [schemes, few.as_ref().unwrap_or(schemes)].map(|it| on(it));
+            return Self::to_decide(commands, seconds.map(|it| it[1]), own, unsure);
         }
         if chosen.grade == Grade::Unconfirmed || chosen.shortfalls().next().is_some() {
             let on_sale = only_those_on_sale(verdict, &known).filter(|_| !is_folder);
@@ -129,24 +130,32 @@ impl NextStep {
         Self::new(&format!("to find the cheapest change that meets the requirements{limit}"), words)
     }
 
-    /// The command with these `words`, but with more coverage than its `own` runs had. No coverage closes a gap of
-    /// the fluid model, so if one makes the `chosen` scheme unsure, the command has the packet engine.
-    /// A packet run is unsure only of a cycle that its watchdog broke, so it is repeated without one.
-    fn to_decide(mut words: Vec<String>, own: &[Run], chosen: &SchemeResult) -> Self {
-        if chosen.watchdog.untested_cycles > 0
+    /// The cheapest command that decides what its `own` runs leave open about the `unsure` scheme. It has the `words` for all
+    /// schemes, or those for the [`contenders`], whose packet runs take so many `seconds`.
+    ///
+    /// A sampled run has already spent more windows on what is unsure, so only the packet engine is left. A packet run
+    /// is unsure only of a cycle that its watchdog broke, so it is repeated without one.
+    fn to_decide(
+        [mut words, of_contenders]: [Vec<String>; 2],
+        seconds: Option<f64>,
+        own: &[Run],
+        unsure: &SchemeResult,
+    ) -> Self {
+        if unsure.watchdog.untested_cycles > 0
             && own.iter().all(|it| it.summary.basis().is_packet())
         {
             words.push(flag("set", "watchdog.action=off"));
             return Self::new("to see whether it deadlocks", words);
         }
-        let mut unsure =
-            chosen.requirements.iter().filter(|it| it.status == RequirementStatus::Unsure);
-        let has_gap = chosen.delivery == RequirementStatus::Unsure
-            || unsure.any(|it| it.source.unbounded.is_some());
-        let coverage = own.iter().map(|run| run.summary.coverage()).fold(0.0, f64::max);
+        let mut purpose = "to decide what is unsure, with more packets".to_owned();
+        let is_fluid = own.iter().all(|it| it.summary.basis() == Engine::Fluid);
+        if !is_fluid {
+            words = of_contenders;
+            purpose.extend(seconds.map(|it| format!(", which takes {}", rough_time(it))));
+        }
         words.retain(|word| !["engine=", "coverage="].iter().any(|key| word.contains(key)));
-        words.push(more_packets(if has_gap { 1.0 } else { coverage }));
-        Self::new("to decide what is unsure, with more packets", words)
+        words.push(flag("engine", if is_fluid { "sampled" } else { "packet" }));
+        Self::new(&purpose, words)
     }
 
     /// The export of the scenario that was `given`, or else of the run's own `file`, unless it would be refused.
@@ -246,6 +255,16 @@ fn on_all_seeds(mut words: Vec<String>, verdict: &Verdict) -> Vec<String> {
 /// The `chosen` scheme if it is unsure, or else a rival whose place the estimates leave open.
 fn undecided<'a>(verdict: &'a Verdict, chosen: &'a SchemeResult) -> Option<&'a SchemeResult> {
     if chosen.grade == Grade::Unsure { Some(chosen) } else { verdict.left_open_by_estimates() }
+}
+
+/// The `chosen` scheme and the one that is likeliest to take its place, unless there are no others anyway.
+fn contenders(verdict: &Verdict, chosen: &SchemeResult) -> Option<Vec<String>> {
+    let ranked = verdict.schemes.iter().filter(|it| it.rank.is_some() && it.grade != Grade::Fails);
+    let mut others =
+        verdict.left_open_by_estimates().into_iter().chain(verdict.leader()).chain(ranked);
+    let rival = others.find(|it| it.scheme != chosen.scheme);
+    let few = Vec::from_iter([chosen].into_iter().chain(rival).map(|it| it.scheme.clone()));
+    (few.len() < verdict.schemes.len()).then_some(few)
 }
 
 /// Whether no result is on sale, and the lossless watchdog has shaped one. Lost messages come first.
