@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bursts::Bursts;
 use crate::meter::Meter;
+use crate::observations::LateRoundTrips;
 use crate::port_load::PortLoad;
 use crate::shared::{Count, Flag, Real, Stamped};
 use crate::shown_queue::ShownQueue;
@@ -38,8 +39,8 @@ pub(crate) struct Board {
     pub pool_peaks: Vec<Count>,
     /// Send: the short messages whose last link is each link.
     pub bursts: Vec<Bursts>,
-    /// Settle: the longest round trip of any QP that came near its timeout, by tag modulo [`TAG_BUCKETS`].
-    pub late_round_trips: Vec<Count>,
+    /// Settle: the round trips that came near their QPs' timeouts, by tag modulo [`TAG_BUCKETS`].
+    pub late_round_trips: Vec<LateRoundTrips>,
     /// Send: whether a QP has had messages while faults left its port no way to the receiver.
     pub has_disconnected: Flag,
     /// Send: whether the data or the ACKs of a QP have had a link that corrupts bits at some time.
@@ -148,7 +149,7 @@ impl Board {
             headrooms: vec![Count::default(); pools],
             pool_peaks: vec![Count::default(); pools],
             bursts: vec![Bursts::default(); links],
-            late_round_trips: vec![Count::default(); TAG_BUCKETS],
+            late_round_trips: vec![LateRoundTrips::default(); TAG_BUCKETS],
             has_disconnected: Flag::default(),
             has_corruption: Flag::default(),
         }

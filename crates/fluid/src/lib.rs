@@ -59,6 +59,6 @@ mod stepper;
 mod tally;
 mod totals;
 
-pub use observations::Observations;
+pub use observations::{Lateness, Observations};
 pub use run::{Fluid, State};
 pub use signals::Signals;

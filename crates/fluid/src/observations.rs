@@ -4,12 +4,16 @@ use fabric_model::ids::{NodeId, Priority};
 use fabric_model::settings::QpTimers;
 use fabric_model::units::Duration;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use crate::board::{Board, TAG_BUCKETS};
+use crate::clock::Picos;
+use crate::context::Context;
 use crate::domain::Domain;
 use crate::network::Network;
 use crate::resolution::{has_chains, shortest_round_trip};
 use crate::routing::Address;
+use crate::shared::Count;
 
 /// The conditions that a run has met.
 #[derive(Debug, Clone)]
@@ -34,7 +38,38 @@ pub struct Observations {
     /// Whether packets are sprayed over cables that differ in rate or delay, over a Clos that lacks several cables, or over
     /// several rails of a rail-only fabric.
     pub sprays_unevenly: bool,
-    late_round_trips: Vec<Duration>,
+    late_round_trips: Vec<Lateness>,
+}
+
+/// The round trips of some messages that took over half of their QPs' timeouts. All is zero if there was none.
+#[derive(Debug, Clone, Copy)]
+pub struct Lateness {
+    /// The longest.
+    pub longest: Duration,
+    /// The most timeouts that one of them lasted.
+    pub in_timeouts: f64,
+    /// For how much of the run there were any, in whole periods of the shortest timeout.
+    pub during: Duration,
+}
+
+/// What a [`Lateness`] is made from, while the run goes on.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct LateRoundTrips {
+    longest: Count,
+    in_thousandths_of_timeouts: Count,
+    /// The number of the last period that had one, from 1, and how many periods have had one.
+    last_period: Count,
+    periods: Count,
+}
+
+impl LateRoundTrips {
+    pub fn add(&self, round_trip: Picos, timeout: Picos, cx: &Context<'_>) {
+        self.longest.raise_to(round_trip);
+        self.in_thousandths_of_timeouts.raise_to((1e3 * round_trip as f64 / timeout as f64) as u64);
+        if self.last_period.is_raised_to(1 + cx.step.from / cx.net.shortest_timeout) {
+            self.periods.add(1);
+        }
+    }
 }
 
 impl Observations {
@@ -52,7 +87,11 @@ impl Observations {
                 timers.push(own);
             }
         }
-        let late = board.late_round_trips.iter().map(|it| Duration::from_picos(it.get()));
+        let late = board.late_round_trips.iter().map(|it| Lateness {
+            longest: Duration::from_picos(it.longest.get()),
+            in_timeouts: it.in_thousandths_of_timeouts.get() as f64 / 1e3,
+            during: Duration::from_picos(it.periods.get() * net.shortest_timeout),
+        });
         let drift = if net.fabric.needs.telemetry { shortest_round_trip(net.fabric) } else { 0 };
         Self {
             step: Duration::from_picos(net.step),
@@ -68,9 +107,8 @@ impl Observations {
         }
     }
 
-    /// Returns the longest round trip that took over half of its QP's timeout, among the messages whose tag has this
-    /// id. It is zero if there was none.
-    pub fn late_round_trip(&self, tag: usize) -> Duration {
+    /// Returns the lateness of the messages whose tag has this id.
+    pub fn lateness(&self, tag: usize) -> Lateness {
         self.late_round_trips[tag % TAG_BUCKETS]
     }
 }

@@ -65,6 +65,11 @@ impl Count {
         }
     }
 
+    /// Does as [`Self::raise_to`], and returns whether this call was the one that raised it.
+    pub fn is_raised_to(&self, value: u64) -> bool {
+        value > self.get() && self.0.fetch_max(value, Relaxed) < value
+    }
+
     /// Replaces one contribution to a sum by another.
     #[inline]
     pub fn change(&self, old: u64, new: u64) {

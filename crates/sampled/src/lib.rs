@@ -4,7 +4,7 @@
 //!
 //! 1. The `fluid_pass` runs the fluid model from start to end, and fills the run folder's tables. On the
 //!    way it makes a `survey` of what happened when, and keeps some `restart_points`.
-//! 2. A `budget` of packets is spent on windows. The `early` ones are drawn at random while the pass runs. The
+//! 2. A `budget` of packets is spent on windows. The `early` ones are at the faults, or are drawn while the pass runs. The
 //!    `choice` spends the rest on the `candidates`, which are the times that decide the figures.
 //! 3. The `sampler` starts a `task` for each window. That runs the fluid model again from a restart point, and hands
 //!    over. The `window` then has packets. A task is a pure function, so any [`WindowExecutor`] can do it.

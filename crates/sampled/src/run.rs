@@ -190,7 +190,7 @@ impl Simulation<'_> {
         let Self { experiment, requirements, control, .. } = *self;
         let Notes { budget, survey, early, .. } = notes;
         run.summary.engine = Some(fabric_records::Engine::Fluid);
-        // More windows close no gap, so the intervals by which they are chosen leave the gaps out.
+        // The early windows answer the gaps, so the intervals by which the others are chosen leave the gaps out.
         let found = std::mem::take(&mut run.summary.estimation.get_or_insert_default().gaps);
         let (summary, records) = (&run.summary, &Records::read(&run)?);
         let setup = setup_of(experiment, requirements.to_vec());

@@ -178,9 +178,10 @@ impl Qp {
     #[cold]
     fn note_if_late(&self, round_trip: Picos, cx: &Context<'_>) {
         let timers = cx.net.fabric.qp_timers(self.channel);
-        if 2 * round_trip > timers.rto.min(timers.give_up_after).as_picos() {
+        let timeout = timers.rto.min(timers.give_up_after).as_picos();
+        if 2 * round_trip > timeout {
             let tag = self.messages[self.arriving as usize].ready.message.tag;
-            cx.board.late_round_trips[tag.0 as usize % TAG_BUCKETS].raise_to(round_trip);
+            cx.board.late_round_trips[tag.0 as usize % TAG_BUCKETS].add(round_trip, timeout, cx);
         }
     }
 

@@ -33,10 +33,13 @@ pub(super) fn widen<'a>(
         return Interval { ends: [0.0, f64::INFINITY], reason: Some(OF_EARLIER_VERSION) };
     };
     let mut reason = None;
-    // The stalls of different loads do not add up.
-    let unstalled = ends;
+    // Gaps with one reason are of different loads, so their stalls do not add up.
+    let (mut unstalled, mut last_reason) = (ends, "");
     for gap in estimation.gaps.iter().filter(|gap| affects(gap, key, run)) {
         let before = ends;
+        if std::mem::replace(&mut last_reason, &gap.reason) != gap.reason {
+            unstalled = ends;
+        }
         for &effect in &gap.effects {
             let [low, high] = match (effect, unlucky) {
                 (Effect::Luck { ns }, Some(figure)) => {

@@ -1,24 +1,28 @@
 //! Finds what packets can do in a run that the fluid model does not show.
 //!
 //! An interval holds only for what that model simulates. So each way of losing a packet, waiting for a timeout or locking
-//! up must be ruled out, or else it is a [`Gap`], which takes the ends off the intervals that it can move.
+//! up must be answered, by a proof, by windows, or by showing that a load is not there when it can happen. What is left is
+//! a [`Gap`], which widens the intervals of the loads that it can move, or takes their ends away.
 //!
 //! | Module | Looks at |
 //! |---|---|
 //! | `settings` | Every setting, and a plug-in's handlers |
-//! | `faults` | Every fault |
+//! | `faults` | Every fault. It has the `changes` of links, the `exposure` of each load to them, and the `stalls` that follow |
 //! | `buffers` | Whether a switch can run out of room |
 //! | `cuts` | What an unlucky ECN mark can cost |
+//! | `late` | What the timeouts of queued packets can cost |
 //! | `resolution` | What happens in less than a step |
-//! | `windows` | What packets did in the windows, and the fluid model did not |
+//! | `windows` | What packets did in the windows |
+//! | `waiting` | Which loads a delay of another reaches |
 //!
-//! See `journal/530-gaps.md`.
+//! See `journal/530-gaps.md` and `journal/1160-packets-answer-the-gaps.md`.
 
 mod buffers;
 mod changes;
 mod cuts;
 mod exposure;
 mod faults;
+mod late;
 mod resolution;
 mod settings;
 mod stalls;
@@ -66,12 +70,8 @@ pub(crate) fn find(evidence: &Evidence<'_>) -> Estimation {
     let (Evidence { experiment, usage, .. }, mut gaps) = (*evidence, Gaps::default());
     buffers::find(&experiment.fabric, usage, &mut gaps);
     cuts::find(&experiment.fabric, usage, &mut gaps);
-    settings::find(experiment, usage, &mut gaps);
-    gaps.add_if(
-        usage.observed.has_corruption,
-        "a link corrupts bits, and luck decides whether a lost packet costs a timeout",
-        &[Effect::Worse, Effect::Better, Effect::Drops, Effect::Undelivered],
-    );
+    settings::find(&experiment.fabric, usage, &mut gaps);
+    late::find(experiment, usage, &mut gaps);
     resolution::find(&experiment.fabric, usage, &mut gaps);
     windows::find(evidence, &mut gaps);
     // A figure is given the first reason that moves it, and a fault is the likeliest cause of what windows have shown.

@@ -3,25 +3,21 @@
 //! The patterns here have no `..`, so a new setting does not compile until it has been classed. One that is not modelled
 //! is bound to a name, and makes a gap when it is in use.
 
+use fabric_model::Fabric;
 use fabric_model::ids::Priority;
 use fabric_model::schemes::AnyScheme;
 use fabric_model::schemes::plugin::Handler;
 use fabric_model::settings::*;
 use fabric_model::units::Duration;
-use fabric_model::{Experiment, Fabric};
-use fabric_records::{Effect, Gap};
 use itertools::Itertools;
 
 use super::usage::Usage;
-use super::waiting::names_delayed_by;
-use super::{ANY_OVERFLOW, ANY_SPEED, FABRIC_ERROR, Gaps, TAIL_ERROR};
-use crate::survey::MAX_TAGS;
+use super::{ANY_OVERFLOW, ANY_SPEED, FABRIC_ERROR, Gaps};
 
 /// Ultra Ethernet recommends at least so many entropy values. With fewer, a QP's packets do not spread evenly.
 const MIN_ENTROPY_VALUES: u32 = 64;
 
-pub(super) fn find(experiment: &Experiment, usage: &Usage, gaps: &mut Gaps) {
-    let fabric = &experiment.fabric;
+pub(super) fn find(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
     let Settings {
         // Irrelevant: these choose how the run is simulated and recorded.
         engine: _,
@@ -29,7 +25,7 @@ pub(super) fn find(experiment: &Experiment, usage: &Usage, gaps: &mut Gaps) {
         fluid_steps: _,
         until: _,
         records: _,
-        // Modelled: both engines run the same workloads. NCCL's timers are among those of `timeouts`.
+        // Modelled: both engines run the same workloads. NCCL's timers are among those of `late`.
         nccl: _,
         dependencies: _,
         // Modelled.
@@ -70,7 +66,6 @@ pub(super) fn find(experiment: &Experiment, usage: &Usage, gaps: &mut Gaps) {
     of_switch(switch, usage, fabric, gaps);
     of_routing(routing, usage, fabric, gaps);
     of_nic(nic, usage, fabric, gaps);
-    timeouts(experiment, usage, gaps);
     of_scheme(&fabric.scheme, usage, gaps);
 }
 
@@ -186,7 +181,7 @@ fn of_nic(nic: &NicSettings, usage: &Usage, fabric: &Fabric, gaps: &mut Gaps) {
         slow_receivers: _,
         // One interval for a whole port is refused.
         cnp_interval_scope: _,
-        // Modelled for packets that are lost. `timeouts` finds out whether late ones can time out too.
+        // Modelled for packets that are lost. `late` finds out whether late ones can time out too.
         rto: _,
         timeout_action: _,
         give_up_after: _,
@@ -271,25 +266,6 @@ fn of_packets(packet: &PacketSettings, usage: &Usage, fabric: &Fabric, gaps: &mu
         usage.observed.priorities.len() > 1 && frames.any(|it| it > usage.observed.step),
         "a frame takes longer than a step, and no priority waits for another's frame in the fluid model",
         ANY_SPEED,
-    );
-}
-
-/// In the fluid model, a packet that only waits causes no timeout and fails no message.
-fn timeouts(experiment: &Experiment, usage: &Usage, gaps: &mut Gaps) {
-    let mut longest = usage.longest_pause;
-    for (id, tag) in experiment.tags.iter().enumerate().take(MAX_TAGS as usize) {
-        let round_trip = usage.observed.late_round_trip(id);
-        longest = longest.max(round_trip);
-        if round_trip > Duration::ZERO {
-            let reason =
-                format!("packets of {tag} can wait in queues until their retransmission timeout");
-            gaps.add_for(Gap::new(reason, ANY_SPEED), names_delayed_by([id as u32], experiment));
-        }
-    }
-    gaps.add_if(
-        usage.observed.timers.iter().any(|it| longest.scaled(TAIL_ERROR) > it.give_up_after),
-        "packets can wait in queues until their senders give up",
-        &[Effect::Worse, Effect::Better, Effect::Undelivered],
     );
 }
 

@@ -438,6 +438,11 @@ fn senders_under_hpcc_drift_apart_for_a_round_trip() {
         nic.recovery = 'selective-repeat'"
     );
     assert_held("hpcc", &text, PeakBuffer);
+    let peak = |sets: &[&str]| run_under("hpcc", &text, sets).metrics.get(PeakBuffer).unwrap();
+    let packets = [699, 700, 701].map(|ns| peak(&[&format!("switch.latency={ns}ns")]));
+    let sampled = peak(SAMPLED);
+    let is_near = |exact: &f64| (0.5..=2.0).contains(&(sampled / exact));
+    assert!(packets.iter().any(is_near), "{sampled} for {packets:?}");
     // A read between two other hosts makes the steps shorter than a round trip.
     let read = "reads = [{ servers = '2', clients = '3', count = 1, bytes = '4kB' }]";
     assert_held("hpcc", &format!("{text}\n{read}"), PeakBuffer);

@@ -3,6 +3,7 @@
 mod contradictions;
 mod deadlocks;
 mod far_off;
+mod faults;
 mod figures;
 mod gaps;
 mod hand_over;
