@@ -100,6 +100,29 @@ impl<'a> Change<'a> {
         }
     }
 
+    /// Returns the links that a `fault` strikes, as if they were stale for as long as it lasts.
+    pub fn of_fault(fault: &Fault, fabric: &'a Fabric) -> Self {
+        let topology = &fabric.topology;
+        let near =
+            topology.port_ids(fault.node).filter(|&it| fault.strikes(fault.node, it, topology));
+        let ports = Ports::from_iter(near.flat_map(|port| {
+            let far = topology.ports(fault.node)[port.index()];
+            [(fault.node, port), (far.peer, far.peer_port)]
+        }));
+        Self {
+            stale: Span { from: fault.from, until: fault.until },
+            loses_packets: true,
+            changes_routes: false,
+            tables: Tracer::of_single_hops(fabric, std::iter::empty()),
+            is_settled: !fabric.faults.iter().any(cuts_links),
+            known: FxHashMap::default(),
+            of_hosts: FxHashMap::default(),
+            has_host_links: ports.iter().any(|it| topology.is_host(it.0)),
+            ports,
+            dead: Ports::default(),
+        }
+    }
+
     /// Returns the crossing of packets from `src` to `dst`, if each takes a path at random.
     pub fn of_sprayed(&mut self, src: NodeId, dst: NodeId) -> Crossing {
         let key = [src, dst].map(|it| self.class_of(it));

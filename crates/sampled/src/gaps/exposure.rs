@@ -1,4 +1,4 @@
-//! How likely each part of the load is to be hurt when a link goes down or comes back.
+//! How likely each part of the load is to be hurt when a link goes down, comes back or corrupts bits.
 //!
 //! With packets, a transfer comes somewhat earlier or later than in the fluid model, so a fault can hit one that it misses
 //! here. The chance of that is taken to fall with their distance in time. It is summed over the transfers that cross the
@@ -8,16 +8,18 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use fabric_fluid::Fluid;
 use fabric_measure::Loads;
-use fabric_model::ids::{NodeId, PortId};
+use fabric_model::fault::{Fault, FaultKind};
+use fabric_model::ids::NodeId;
 use fabric_model::record::{Event, Record};
-use fabric_model::settings::{QpTimers, Recovery};
+use fabric_model::settings::QpTimers;
 use fabric_model::units::Duration;
-use fabric_model::workload::{LoadKind, Message, WriteStarts};
+use fabric_model::workload::{LoadKind, WriteStarts};
 use fabric_model::{Experiment, Fabric, SliceLayout};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::changes::{self, Change, Crossing};
+use super::changes::{self, Change};
+use super::passage::{Passage, distance, is_sprayed, seconds};
 use crate::parts::{Part, PartKind};
 use crate::span::Span;
 use crate::survey::MAX_TAGS;
@@ -31,12 +33,6 @@ const DRIFT: f64 = 0.35;
 /// Any transfer can be held up for so many times its own length.
 const DELAY_IN_LENGTHS: u64 = 3;
 
-/// NCCL has at most so many slices of a connection under way, and may then have to wait.
-const SLICES_IN_WINDOW: f32 = 8.0;
-
-/// A QP with fewer packets than this in a round trip can lose all that it has under way.
-const FEW_PACKETS: f32 = 4.0;
-
 /// What the fluid pass has shown of the traffic at the faults.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Exposure {
@@ -44,6 +40,8 @@ pub(crate) struct Exposure {
     pub(super) of_changes: Vec<AtChange>,
     /// The parts that can have messages from or to a host while it is cut off.
     pub(super) cut_off: BTreeSet<Part>,
+    /// By tag, how many timeouts bit errors are expected to cause.
+    pub(super) corrupted: BTreeMap<u32, f32>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -74,6 +72,8 @@ pub(super) struct Risk {
 pub(crate) struct ExposureMeter<'a> {
     fabric: &'a Fabric,
     pub(super) changes: Vec<Change<'a>>,
+    /// The links that corrupt bits, each with its [`loss_of`].
+    corrupting: Vec<(Change<'a>, f32)>,
     /// See [`outages`].
     pub(super) outages: FxHashMap<NodeId, Span>,
     /// By tag, whether its messages start at fixed times.
@@ -83,25 +83,14 @@ pub(crate) struct ExposureMeter<'a> {
     pub exposure: Exposure,
 }
 
-/// One or more messages of one QP.
-#[derive(Clone, Copy)]
-struct Passage<'r> {
-    src: NodeId,
-    /// The first message, with the payload of all.
-    message: &'r Message,
-    span: Span,
-    /// How many slices of a collective they are, each of which has a clear-to-send.
-    slices: u64,
-    /// The QP's port and entropy value, if those fix its path.
-    path: Option<(PortId, u16)>,
-}
-
 impl<'a> ExposureMeter<'a> {
-    /// Returns `None` if no link is cut, or if there are too many changes or tags to tell them apart.
+    /// Returns `None` if no link is cut or corrupts bits, or if there are too many changes or tags to tell them apart.
     pub fn of(experiment: &'a Experiment) -> Option<Self> {
         let (fabric, spans) = (&experiment.fabric, changes::stale_spans(&experiment.fabric));
-        if !fabric.faults.iter().any(changes::cuts_links)
-            || spans.len() > MAX_CHANGES
+        let corrupting = fabric.faults.iter().filter_map(|it| Some((it, loss_of(it, fabric)?)));
+        let corrupting = Vec::from_iter(corrupting);
+        if (corrupting.is_empty() && !fabric.faults.iter().any(changes::cuts_links))
+            || spans.len() + corrupting.len() > MAX_CHANGES
             || experiment.tags.len() > MAX_TAGS as usize
         {
             return None;
@@ -121,9 +110,12 @@ impl<'a> ExposureMeter<'a> {
             others.iter().chain([&load.tag]).for_each(|it| is_punctual[it.0 as usize] = false);
         }
         let of_changes = changes.iter().map(|_| AtChange::default()).collect();
-        let exposure = Exposure { of_changes, cut_off: BTreeSet::new() };
+        let exposure = Exposure { of_changes, ..Exposure::default() };
+        let corrupting =
+            corrupting.into_iter().map(|(it, loss)| (Change::of_fault(it, fabric), loss));
+        let corrupting = corrupting.collect();
         let (outages, xoff) = (outages(fabric), least_xoff(fabric));
-        Some(Self { fabric, changes, outages, is_punctual, xoff, exposure })
+        Some(Self { fabric, changes, corrupting, outages, is_punctual, xoff, exposure })
     }
 
     /// Takes note of the `records` of a `fluid` model. Without that model, the paths of QPs are not known.
@@ -155,9 +147,27 @@ impl<'a> ExposureMeter<'a> {
             if fabric.topology.share_domain(src, message.dst) {
                 continue;
             }
+            let rto = timers_of(slices, fabric).rto;
+            let passage_over = |change: &mut Change<'_>| {
+                let ways = [(src, message.dst), (message.dst, src)];
+                let sprayed @ [there, back] = ways.map(|it| change.of_sprayed(it.0, it.1));
+                (there.share + back.share > 0.0).then_some(())?;
+                // A QP that has timed out may have left its path.
+                let path = fluid
+                    .filter(|_| span.length() < rto)
+                    .and_then(|it| it.path_of(src, posting.qp));
+                let [data, acks] = path.and_then(|it| change.of_qp(ways[0], it)).unwrap_or(sprayed);
+                Some(Passage { src, message, span, slices, data, acks, there, back })
+            };
+            for (links, loss) in self.corrupting.iter_mut().filter(|it| can_meet(it.0.stale)) {
+                let Some(passage) = passage_over(links) else { continue };
+                // Any loss needs a timeout if its report or its copy is lost too.
+                let twice = 2.0 * *loss * passage.packets(fabric) * passage.data.share;
+                let unrevealed = passage.last_packets(fabric).map_or(0.0, |it| it + twice);
+                *self.exposure.corrupted.entry(message.tag.0).or_default() += *loss * unrevealed;
+            }
             for (change, found) in self.changes.iter_mut().zip(&mut self.exposure.of_changes) {
                 let ahead = found.of_pairs.get(&(src, message.dst)).copied();
-                let rto = timers_of(slices, fabric).rto;
                 if let Some(ahead) = ahead.filter(|_| span.from < change.stale.until + rto) {
                     let part = Part::of(message, loads);
                     let own = &mut found.risks.entry(part).or_default().ahead;
@@ -165,23 +175,11 @@ impl<'a> ExposureMeter<'a> {
                     let is_one = matches!(part.kind, PartKind::Operation { .. });
                     *own = if is_one { *own + ahead } else { own.max(ahead) };
                 }
-                if !can_meet(change.stale) {
-                    continue;
-                }
-                let sprayed = [(src, message.dst), (message.dst, src)]
-                    .map(|it| change.of_sprayed(it.0, it.1));
-                if sprayed.iter().any(|it| it.share > 0.0) {
-                    // A QP that has timed out may have left its path.
-                    let fluid = fluid.filter(|_| span.length() < rto);
-                    let path = fluid.and_then(|it| it.path_of(src, posting.qp));
-                    let passage = Passage { src, message, span, slices, path };
-                    found.add(
-                        &passage,
-                        Part::of(message, loads),
-                        change,
-                        sprayed,
-                        (fabric, self.xoff),
-                    );
+                if can_meet(change.stale)
+                    && let Some(passage) = passage_over(change)
+                {
+                    found.add(&passage, Part::of(message, loads), change, fabric);
+                    found.unseen_lock += passage.unseen_lock(change.stale, self.xoff, fabric);
                 }
             }
         }
@@ -189,76 +187,20 @@ impl<'a> ExposureMeter<'a> {
 }
 
 impl AtChange {
-    /// Adds a `passage` of a `part`, whose two directions would cross the links of the `change` as `sprayed` says.
-    fn add(
-        &mut self,
-        passage: &Passage<'_>,
-        part: Part,
-        change: &Change<'_>,
-        sprayed @ [there, back]: [Crossing; 2],
-        (fabric, xoff): (&Fabric, f32),
-    ) {
-        let (Passage { src, message, span, .. }, settings) = (*passage, &fabric.settings);
-        let known = passage.path.and_then(|it| change.of_qp((src, message.dst), it));
-        let [data, acks] = known.unwrap_or(sprayed);
-        // The fluid model does not keep the paths of clear-to-sends.
-        let clearances = if passage.slices > 0 { back } else { Crossing::default() };
-        let seconds = |it: Duration| it.as_picos() as f32 * 1e-12;
-        let (length, stale) = (span.length().max(fabric.base_rtt), change.stale.length());
-        let packets = message.bytes.0.div_ceil(settings.packet.payload.0).max(1) as f32;
+    fn add(&mut self, passage: &Passage<'_>, part: Part, change: &Change<'_>, fabric: &Fabric) {
+        let (Passage { src, message, span, data, acks, .. }, stale) = (*passage, change.stale);
         let risk = self.risks.entry(part).or_default();
-
-        let paths = fabric.unloaded_paths(src, message.dst);
-        let is_selective = settings.nic.recovery != Recovery::GoBackN;
-        let probes = is_selective
-            && fabric
-                .wait_for_tail_loss_probe(message.priority, paths, paths.base_rtt, 0)
-                .is_some();
-        if change.loses_packets && !probes {
-            // A later packet reveals a loss, unless packets may overtake each other for any time.
-            let has_window = fabric.needs.depends_on_prompt_acks();
-            let is_each_last = (is_selective && !settings.has_one_path_per_qp())
-                || (has_window
-                    && packets * seconds(fabric.base_rtt) < FEW_PACKETS * seconds(length));
-            let tails = 1.0 + passage.slices as f32 / SLICES_IN_WINDOW;
-            let [of_data, of_clearances] =
-                if is_each_last { [packets, passage.slices as f32] } else { [tails; 2] };
-            let last = of_data * data.share
-                + tails * acks.share
-                + of_clearances * clearances.share
-                + tails * if passage.slices > 0 { there.share } else { 0.0 };
-            let within = length.max(distance(span, Span::at(change.stale.from)) * 2);
+        if let Some(last) = passage.last_packets(fabric).filter(|_| change.loses_packets) {
+            let within = passage.length(fabric).max(distance(span, Span::at(stale.from)) * 2);
             risk.timeouts += last / seconds(within);
             *self.of_pairs.entry((src, message.dst)).or_default() += last / seconds(within);
         }
-
-        // The neighbour to which a dead end passes a packet sends it back as often as any other switch does.
-        let away = distance(span, change.stale);
-        let meets = (seconds(length + stale) / seconds(away * 2).max(f32::MIN_POSITIVE)).min(1.0);
-        let returning = data.at_dead_end * there.at_dead_end;
-        let is_sprayed = settings.max_paths_at_once() > 1.0;
-        if !settings.routing.balance.is_per_packet() {
-            let others = (acks.at_dead_end + clearances.at_dead_end) * back.at_dead_end;
-            // A QP that probes sends a looping packet again, and most likely on another path.
-            let paths = if is_sprayed && !probes { packets } else { 1.0 };
-            risk.loops += meets * (returning + others) * paths;
-        }
+        risk.loops += passage.loops(stale, fabric);
         let waits_for_routes =
-            away == Duration::ZERO && span.until >= change.stale.from + stale.scaled(0.5);
+            span.from <= stale.until && span.until >= stale.from + stale.length().scaled(0.5);
         risk.was_held |=
-            waits_for_routes && !is_sprayed && data.at_dead_end + acks.at_dead_end > 0.0;
-        self.has_detours |= returning > 0.0;
-        if away > Duration::ZERO {
-            let rate = fabric.topology.ports(src)[0].cable.rate;
-            let sending =
-                if fabric.needs.depends_on_prompt_acks() { fabric.base_rtt * 2 } else { stale };
-            let bytes = (message.bytes.0 as f32).min(rate.bytes_in(sending) as f32) / xoff;
-            // Chebyshev's inequality holds if the mean of the looping bytes leaves room. Otherwise Markov's does.
-            let room = (1.0 - there.at_dead_end * rate.bytes_in(stale) as f32 / xoff).max(0.0);
-            let lump = if is_sprayed { bytes / packets } else { bytes };
-            let filling = if is_sprayed { bytes } else { bytes.min(1.0) };
-            self.unseen_lock += meets * returning * filling * (lump / (room * room)).min(1.0);
-        }
+            waits_for_routes && !is_sprayed(fabric) && data.at_dead_end + acks.at_dead_end > 0.0;
+        self.has_detours |= data.at_dead_end > 0.0;
     }
 }
 
@@ -266,9 +208,10 @@ fn timers_of(slices: u64, fabric: &Fabric) -> QpTimers {
     if slices > 0 { fabric.settings.job_timers() } else { fabric.settings.plain_timers() }
 }
 
-/// Returns the time between two spans, which is zero if they overlap.
-fn distance(a: Span, b: Span) -> Duration {
-    a.from.max(b.from) - a.until.min(b.until)
+/// Returns the chance that a full packet is lost on a link with this `fault`, if it is one of bit errors.
+pub(super) fn loss_of(fault: &Fault, fabric: &Fabric) -> Option<f32> {
+    let FaultKind::BitErrors { ber, .. } = fault.kind else { return None };
+    Some((ber * 8.0 * fabric.largest_frame().as_f64()) as f32)
 }
 
 /// Returns how long a QP can need to recover after its host is back. It may have to wait for its pacer, and then for

@@ -9,13 +9,15 @@ use std::collections::BTreeSet;
 use fabric_model::Fabric;
 use fabric_model::fault::{Fault, FaultKind, dead_ports, lost_neighbours};
 use fabric_model::ids::NodeId;
+use fabric_model::settings::QpTimers;
 use fabric_model::units::{Duration, Time};
 use fabric_model::workload::LoadKind;
 use fabric_records::{Effect, Gap};
 use itertools::Itertools;
 
 use super::changes::{self, Change, peer_at};
-use super::exposure::{AtChange, ExposureMeter, outages, time_to_recover};
+use super::exposure::{AtChange, ExposureMeter, loss_of, outages, time_to_recover};
+use super::passage::seconds;
 use super::stalls::{self, Delay, Hazard, MAX_CHANCE};
 use super::waiting::{delayed_by, names_delayed_by};
 use super::{ANY_OVERFLOW, ANY_SPEED, Evidence, Gaps, TAIL_ERROR, windows};
@@ -28,6 +30,9 @@ const MAX_LOSSES_IN_A_ROW: u64 = 3;
 /// If faults strike more than this share of the paths between two switches, windows do not answer for sprayed packets.
 const MAX_SHARE_STRUCK: f64 = 0.25;
 
+/// A link that loses this share of its packets slows down all the traffic near it.
+const MAX_LOSS: f32 = 1e-3;
+
 const CUT_OFF: &str = "a fault cuts hosts off, and luck decides how many timeouts that costs";
 
 /// This must follow the other gaps, because traffic that can be any amount late can meet a fault in any phase.
@@ -35,6 +40,7 @@ pub(super) fn find(evidence: &Evidence<'_>, gaps: &mut Gaps) {
     let Evidence { experiment, usage, .. } = *evidence;
     let (fabric, settings) = (&experiment.fabric, &experiment.fabric.settings);
     uneven_spraying(evidence, gaps);
+    bit_errors(evidence, gaps);
     let is_astray =
         gaps.0.iter().any(|it| it.tags.is_empty() && it.effects.contains(&Effect::Worse));
     let meter = evidence.meter.filter(|it| !is_astray && !has_valleys(it, fabric));
@@ -161,7 +167,7 @@ fn residence(change: &Change<'_>, Evidence { experiment, usage, .. }: &Evidence<
         fabric.latency().hop(link, fabric.largest_frame()) + queued
     };
     let total: Duration = change.ports.iter().map(of_port).sum();
-    total.as_picos() as f32 * 1e-12 / change.ports.len() as f32
+    seconds(total) / change.ports.len() as f32
 }
 
 /// Returns the time from the first to the last fault of a host that has any traffic.
@@ -233,6 +239,31 @@ fn of_loads(
     let others = cut_off.iter().map(|it| it.tag).filter(|&it| !meter.is_punctual[it as usize]);
     let tags = names_delayed_by(jobs.map(|it| it.tag.0).chain(others), experiment);
     gaps.add_for(Gap::new(CUT_OFF, ANY_SPEED), tags);
+}
+
+/// A load is spared if it is unlikely to lose a packet that no later one reveals.
+fn bit_errors(Evidence { experiment, usage, meter, .. }: &Evidence<'_>, gaps: &mut Gaps) {
+    if !usage.observed.has_corruption {
+        return;
+    }
+    let (fabric, reason) = (
+        &experiment.fabric,
+        "a link corrupts bits, and luck decides whether a lost packet costs a timeout",
+    );
+    let is_slight = fabric.topology.cables().all(|it| it.loss == 0.0)
+        && fabric.faults.iter().filter_map(|it| loss_of(it, fabric)).all(|it| it < MAX_LOSS);
+    let Some(meter) = meter.filter(|_| is_slight) else {
+        let effects = [Effect::Worse, Effect::Better, Effect::Drops, Effect::Undelivered];
+        return gaps.add_if(true, reason, &effects);
+    };
+    let timeouts = meter.exposure.corrupted.iter().flat_map(|(&tag, &timeouts)| {
+        delayed_by(tag, experiment).into_iter().map(move |delayed| (delayed, timeouts))
+    });
+    let likely = timeouts.into_grouping_map().sum().into_iter().filter(|it| it.1 >= MAX_CHANCE);
+    gaps.add_for(Gap::new(reason, ANY_SPEED), names_delayed_by(likely.map(|it| it.0), experiment));
+    gaps.add_if(true, reason, &[Effect::Drops]);
+    let has_few_tries = |it: &QpTimers| it.rto * MAX_LOSSES_IN_A_ROW >= it.give_up_after;
+    gaps.add_if(usage.observed.timers.iter().any(has_few_tries), reason, &[Effect::Undelivered]);
 }
 
 /// The fluid model spreads sprayed bytes rightly if whole switches are missing, or all the links between one pair of them.

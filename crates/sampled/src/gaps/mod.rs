@@ -23,6 +23,7 @@ mod cuts;
 mod exposure;
 mod faults;
 mod late;
+mod passage;
 mod resolution;
 mod settings;
 mod stalls;

@@ -98,7 +98,10 @@ pub(super) fn find(evidence: &Evidence<'_>, gaps: &mut Gaps) {
     // What faults drop, reorder and pause has gaps of its own.
     let at_faults =
         changes::stale_spans(fabric).into_iter().chain(exposure::outages(fabric).into_values());
-    let at_faults = Vec::from_iter(at_faults);
+    let corrupting = fabric.faults.iter().filter(|it| exposure::loss_of(it, fabric).is_some());
+    let at_faults = Vec::from_iter(
+        at_faults.chain(corrupting.map(|it| Span { from: it.from, until: it.until })),
+    );
     let is_at_fault =
         |span: Span| at_faults.iter().any(|it| it.from <= span.until && span.from <= it.until);
     let samples = Vec::from_iter(evidence.samples.iter().filter(|it| !is_at_fault(it.window.span)));

@@ -42,7 +42,8 @@ fn a_link_that_fails_while_its_job_computes_stalls_nothing_and_locks_nothing() {
     for engine in [FLUID, SAMPLED] {
         let outcome = run(&text, engine);
         assert!(high(&outcome, "near", IterationTime) < 21e6);
-        assert_eq!([Deadlocks, Undelivered].map(|it| interval(&outcome, it)), [[0.0; 2]; 2]);
+        assert_eq!(outcome.sources[&Deadlocks.into()].unbounded, None);
+        assert_eq!(interval(&outcome, Undelivered), [0.0; 2]);
     }
 }
 
@@ -90,7 +91,7 @@ fn a_lost_packet_holds_up_the_later_reads_of_its_qp() {
 #[test]
 fn a_window_through_the_stale_routes_rules_a_deadlock_out() {
     let text = format!("{CLOS}{JOBS}{SPRAYED}{}", link_down(200_000));
-    assert_eq!(interval(&run(&text, FLUID), Deadlocks)[1], f64::INFINITY);
+    assert!(run(&text, FLUID).sources[&Deadlocks.into()].unbounded.is_some());
     let outcome = run(&text, &["engine=sampled", "coverage=30%"]);
     assert_eq!(interval(&outcome, Deadlocks), [0.0; 2]);
 }
@@ -135,4 +136,17 @@ fn timeouts_in_queues_have_a_bound_unless_a_round_trip_lasts_many() {
     assert!(near.sources[&ReadMax.into()].unbounded.as_ref().unwrap().contains("wait in queues"));
     assert!((exact..10.0 * exact).contains(&interval(&near, ReadMax)[1]));
     assert_eq!(interval(&far, ReadMax)[1], f64::INFINITY);
+}
+
+#[test]
+fn bit_errors_leave_open_only_the_job_that_may_lose_a_last_packet() {
+    let high_at = |ber: &str, tag| {
+        let fault = format!(
+            "faults = [{{ kind = 'bit_errors', a = 'leaf-0', b = 'spine-0', at = '0us', ber = {ber} }}]"
+        );
+        high(&run(&format!("{CLOS}{SPRAYED}{JOBS}{fault}"), SAMPLED), tag, IterationTime)
+    };
+    assert_eq!(high_at("1e-8", "near"), f64::INFINITY);
+    assert!(high_at("1e-8", "far") < 21e6 && high_at("1e-12", "near") < 21e6);
+    assert_eq!(high_at("1e-6", "far"), f64::INFINITY);
 }
