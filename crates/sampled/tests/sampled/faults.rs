@@ -139,14 +139,17 @@ fn timeouts_in_queues_have_a_bound_unless_a_round_trip_lasts_many() {
 }
 
 #[test]
-fn bit_errors_leave_open_only_the_job_that_may_lose_a_last_packet() {
-    let high_at = |ber: &str, tag| {
-        let fault = format!(
-            "faults = [{{ kind = 'bit_errors', a = 'leaf-0', b = 'spine-0', at = '0us', ber = {ber} }}]"
-        );
-        high(&run(&format!("{CLOS}{SPRAYED}{JOBS}{fault}"), SAMPLED), tag, IterationTime)
+fn bit_errors_leave_open_only_the_load_that_may_lose_a_last_packet() {
+    let reads = "reads = [{ tag = 'small', servers = '8-15', clients = '2-7', bytes = '4kB', count = 4000, every = '20ms' }]\n";
+    let text = |ber: &str| {
+        let fault =
+            format!("kind = 'bit_errors', a = 'leaf-0', b = 'spine-0', at = '0us', ber = {ber}");
+        format!("{CLOS}{JOBS}{reads}faults = [{{ {fault} }}]")
     };
-    assert_eq!(high_at("1e-8", "near"), f64::INFINITY);
-    assert!(high_at("1e-8", "far") < 21e6 && high_at("1e-12", "near") < 21e6);
-    assert_eq!(high_at("1e-6", "far"), f64::INFINITY);
+    assert!(run(&text("2e-8"), &[]).metrics.get(ReadMax) > Some(10e6), "packets had no timeout");
+    let [rare, some, many] = ["1e-12", "2e-8", "1e-6"].map(|it| run(&text(it), SAMPLED));
+    assert!(high(&rare, "small", ReadMax) < 10e6);
+    assert_eq!(high(&some, "small", ReadMax), f64::INFINITY);
+    assert!(high(&some, "far", IterationTime) < 21e6);
+    assert_eq!(high(&many, "far", IterationTime), f64::INFINITY);
 }
