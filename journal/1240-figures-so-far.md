@@ -21,10 +21,10 @@ These are shares of all samples in `perf`, for the whole command on one thread, 
 
 | Run | Records read in order of time | Records read as they lie in memory |
 |---|--:|--:|
-| `kestrel-real`, with a limit on bus bandwidth | 0.72% |  |
-| `moe-slice` | 0.20% | |
+| `kestrel-real`, with a limit on bus bandwidth | 0.72% | 0.37% |
+| `moe-slice` | 0.20% | not measured |
 
-The figures of a scheme that has ended are those of its verdict, so its runs are measured twice. That is done only if the verdict is at least 10 s off.
+The figures of a scheme that has ended are those of its verdict, so its runs are measured twice. That is done only if the verdict is at least 10 s off, and is not in those shares.
 
 ## Certain misses
 

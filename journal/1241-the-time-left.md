@@ -42,9 +42,13 @@ The windows of the sampled trace took 330 s, which is 35 transmissions for each 
 | `hall-512`, `sprayed`, fluid | no | 66 s | 0.92 | 1.36 | 1.23 | 1.01 | 1.18 | 1.54 | 1.22 | 1.40 |
 | `hall-512-scattered`, `hpcc`, fluid | no | 202 s | 1.55 | 1.87 | 1.30 | 1.00 | 1.06 | 0.79 | 0.92 | 1.08 |
 | `llama-70b`, `dcqcn`, fluid | yes | 94 s | 0.92 | 1.00 | 0.96 | 0.61 | 0.50 | 0.54 | 0.63 | 0.82 |
+| `hall-512`, `dcqcn`, sampled on one thread | yes | 439 s | 0.68 | 0.94 | 0.71 | 0.65 | 0.77 | 0.50 | 0.50 | 0.36 |
+| `hall-512-scattered`, `trimmed`, sampled on one thread | its pass | 376 s | 0.66 | 0.81 | 0.94 | 1.12 | 1.66 | 2.13 | 3.70 | 7.26 |
+
+The time left for a whole batch first came from the mean pace of all its runs. With one quick scheme and one slow one, that said 3 s while the slow run said 28 s. It is now the mean of the runs' own times, once all have begun.
 
 ## What stands in the way
 
 - The goal is met for packets, and missed at some points of the other traces. No whole run of `hall-16k` was traced.
 - The weights are ratios of costs, so they must be measured again when one engine or one kind of traffic gets much faster than the others.
-- A sampled run has a second round of windows only if a requirement is unsure. The estimate counts on that round, so a run without one ends sooner than it says.
+- A sampled run has a second round of windows only if a requirement is unsure. The estimate counts on that round, so a run without one ends sooner than it says. The last trace ended at a share of about 0.75.

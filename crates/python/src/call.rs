@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use fabric_bench::{CancellationToken, Options, Result, Scenario, ScenarioBuilder};
 use fabric_report::so_far::time_left;
-use fabric_study::Pace;
+use fabric_study::BatchPace;
 use pyo3::prelude::*;
 
 use crate::failure::exception;
@@ -67,9 +67,9 @@ impl Call {
     /// Adds to the `options` those by which Python follows and cancels the runs.
     pub fn followed(&self, options: Options) -> Options {
         let latest = self.progress.clone();
-        let (began, pace) = (Instant::now(), Mutex::new(Pace::default()));
+        let (began, pace) = (Instant::now(), Mutex::new(BatchPace::default()));
         options.cancellation(&self.token).on_progress(move |progress| {
-            let left = pace.lock().expect(UNPOISONED).time_left(began.elapsed(), progress.fraction);
+            let left = pace.lock().expect(UNPOISONED).time_left(began.elapsed(), progress);
             let words = match (progress.step, left) {
                 (Some(step), _) => step.to_owned(),
                 (None, Some(left)) => {

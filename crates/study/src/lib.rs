@@ -72,7 +72,7 @@ pub use scenario_text::ScenarioText;
 pub use scheduler::{PlannedRun, Scheduler, Subprocesses};
 pub use search_runs::SearchRuns;
 pub use search_state::SearchKind;
-pub use so_far::{Pace, Tracker};
+pub use so_far::{BatchPace, Tracker};
 pub use values::{Axis, Range, Values};
 pub use weak_points::WeakPoint;
 

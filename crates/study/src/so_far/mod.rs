@@ -23,7 +23,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::certain_miss::{Mishaps, MissWatch, SavedWatch};
 use loads::LoadRows;
-pub use pace::Pace;
+pub use pace::BatchPace;
+use pace::Pace;
 
 /// The figures are renewed this often, unless that would take more than one part in [`MIN_REST_FACTOR`] of the time.
 const INTERVAL: Duration = Duration::from_millis(500);

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use fabric_bench::{Progress, RunProgress, RunStage, SoFar};
 use fabric_report::so_far::{self, percent_done, time_left};
-use fabric_study::Pace;
+use fabric_study::BatchPace;
 use indicatif::{MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
 
 use super::STEPS;
@@ -25,7 +25,7 @@ const DETAILS_AFTER: Duration = Duration::from_secs(2);
 pub struct RunBars {
     screen: MultiProgress,
     began: Instant,
-    pace: Pace,
+    pace: BatchPace,
     batch: Option<ProgressBar>,
     by_id: BTreeMap<usize, ProgressBar>,
     ended: EndedSchemes,
@@ -37,7 +37,14 @@ impl Default for RunBars {
         let printer = screen.clone();
         let print = move |text: &str| printer.suspend(|| _ = writeln!(std::io::stderr(), "{text}"));
         let (began, ended) = (Instant::now(), EndedSchemes::new(print));
-        Self { screen, began, pace: Pace::default(), batch: None, by_id: BTreeMap::new(), ended }
+        Self {
+            screen,
+            began,
+            pace: BatchPace::default(),
+            batch: None,
+            by_id: BTreeMap::new(),
+            ended,
+        }
     }
 }
 
@@ -46,12 +53,12 @@ impl RunBars {
         let now = self.began.elapsed();
         let Some(run) = progress.run else {
             // `--seeds auto` has a batch for each round.
-            self.pace = Pace::default();
+            self.pace = BatchPace::default();
             self.ended.begin_batch();
             self.batch = (progress.counts.total > 1).then(|| self.add("all runs".to_owned()));
             return;
         };
-        let left = self.pace.time_left(now, progress.fraction);
+        let left = self.pace.time_left(now, progress);
         if let Some(bar) = &self.batch {
             bar.set_position((progress.fraction * STEPS as f64) as u64);
             bar.set_message(of_batch(progress, left));
@@ -98,7 +105,7 @@ fn of_batch(Progress { counts, fraction, .. }: &Progress<'_>, left: Option<Durat
 /// The lines that take the place of bars.
 #[derive(Default)]
 pub struct Lines {
-    pace: Pace,
+    pace: BatchPace,
     last_at: Duration,
     /// The latest figures of each run under way, by its id.
     runs: BTreeMap<usize, SoFar>,
@@ -114,7 +121,7 @@ impl Lines {
             Some(RunProgress { stage: RunStage::Running(_), .. }) | None => {}
             Some(RunProgress { id, .. }) => _ = self.runs.remove(&id),
         }
-        let left = self.pace.time_left(now, progress.fraction);
+        let left = self.pace.time_left(now, progress);
         if now < self.last_at + LINE_INTERVAL {
             return None;
         }
