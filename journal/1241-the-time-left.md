@@ -41,6 +41,7 @@ The windows of the sampled trace took 330 s, which is 35 transmissions for each 
 |---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
 | `hall-512`, `sprayed`, fluid | no | 66 s | 0.92 | 1.36 | 1.23 | 1.01 | 1.18 | 1.54 | 1.22 | 1.40 |
 | `hall-512-scattered`, `hpcc`, fluid | no | 202 s | 1.55 | 1.87 | 1.30 | 1.00 | 1.06 | 0.79 | 0.92 | 1.08 |
+| `hall-512-scattered`, `dcqcn`, fluid | no | 58 s | 1.53 | 1.86 | 1.38 | 0.84 | 1.07 | 0.95 | 1.04 | 1.24 |
 | `llama-70b`, `dcqcn`, fluid | yes | 94 s | 0.92 | 1.00 | 0.96 | 0.61 | 0.50 | 0.54 | 0.63 | 0.82 |
 | `hall-512`, `dcqcn`, sampled on one thread | yes | 439 s | 0.68 | 0.94 | 0.71 | 0.65 | 0.77 | 0.50 | 0.50 | 0.36 |
 | `hall-512-scattered`, `trimmed`, sampled on one thread | its pass | 376 s | 0.66 | 0.81 | 0.94 | 1.12 | 1.66 | 2.13 | 3.70 | 7.26 |

@@ -20,7 +20,7 @@ const STEPS: u64 = 10_000;
 pub struct ProgressDisplay(Arc<Mutex<Option<Layout>>>);
 
 enum Layout {
-    BarPerRun(RunBars),
+    BarPerRun(Box<RunBars>),
     /// The bar is made at the first report, so that its estimate leaves out the time spent planning.
     OneBar(Option<BatchBar>),
     /// It takes the place of `OneBar` if the batches are those of a search for advice.
@@ -30,7 +30,7 @@ enum Layout {
 impl ProgressDisplay {
     /// A bar for each run under way.
     pub fn bar_per_run() -> Self {
-        Self::with(Layout::BarPerRun(RunBars::default()))
+        Self::with(Layout::BarPerRun(Box::default()))
     }
 
     /// One bar for all the runs.
