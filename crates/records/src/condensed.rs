@@ -63,7 +63,10 @@ pub struct Occurrences {
 impl Summary {
     /// About how many rows the `messages` table has.
     pub fn message_rows(&self) -> u64 {
-        self.messages.total.saturating_sub(self.condensed.as_ref().map_or(0, |it| it.slices))
+        let condensed = self.condensed.iter();
+        let in_totals = condensed.flat_map(|it| it.unlisted_failures.values().chain([&it.slices]));
+        let listed = self.messages.total.saturating_sub(self.unlisted());
+        in_totals.copied().fold(listed, u64::saturating_sub)
     }
 
     /// Whether the table of this name would have more rows if the run were not condensed.
@@ -84,5 +87,22 @@ impl Condensed {
         if example < found.example {
             found.example = example;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn messages_that_are_only_counted_have_no_rows() {
+        let unlisted_failures = [("a".to_owned(), 20)].into();
+        let mut summary = Summary {
+            condensed: Some(Condensed { slices: 300, unlisted_failures, ..Condensed::default() }),
+            unlisted_messages: [("a".to_owned(), 4000)].into(),
+            ..Summary::default()
+        };
+        summary.messages.total = 4321;
+        assert_eq!(summary.message_rows(), 1);
     }
 }
