@@ -21,8 +21,8 @@ use crate::workload::{CompletionStatus, Load, ReadyMessage, SortedQueue};
 use exchanges::Communication;
 
 /// If a job has more operations than this in an iteration, a run that ends early lists only those that were
-/// ready. Records of all the others at once would exhaust the memory.
-const MAX_OPERATIONS_LISTED: u64 = 1 << 22;
+/// ready. Each of the others takes a microsecond and 600 bytes to list, and its row has no time in it.
+const MAX_OPERATIONS_LISTED: u64 = 1 << 18;
 
 /// What an [`Executor`] is given for each event, and where it puts its results.
 pub(in crate::workload) struct JobContext<'a> {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::Executor;
 use crate::message::Waiting;
 use crate::workload::collective::Participant;
-use crate::workload::job::{Job, OpKind};
+use crate::workload::job::{Job, Op, OpKind};
 use crate::workload::participants::Participants;
 use crate::workload::{Load, Unsent};
 
@@ -35,7 +35,7 @@ impl Executor {
             return;
         }
         let (host, mut by_plan) = (load.hosts[self.rank as usize], BTreeMap::new());
-        for (index, op) in (0..).zip(&job.programs.of(self.rank).ops) {
+        for (index, times) in self.later_operations(job) {
             let Some(exchange) = job.exchange_of(load, self.iteration, self.rank, index) else {
                 continue;
             };
@@ -49,11 +49,30 @@ impl Executor {
                 }),
                 (None, None) => 0,
             };
+            unsent.count(job.tag(load, exchange.traffic), messages.saturating_mul(times));
+        }
+    }
+
+    /// Lists the operations that communicate, each with how often it has yet to begin. A program repeats a few calls
+    /// thousands of times, so one operation stands for those that are like it.
+    fn later_operations(&self, job: &Job) -> Vec<(u32, u64)> {
+        const MAX_COMPARED: usize = 16;
+        let (ops, mut later) = (&job.programs.of(self.rank).ops, Vec::<(u32, u64)>::new());
+        for &index in job.graph(self.rank).series.values().flatten() {
+            let op = &ops[index as usize];
             let has_begun = self.was_ready(index) && !self.queued_collectives.contains_key(&index);
             let begun = self.iteration + u32::from(has_begun);
-            let every = if let OpKind::Write { every, .. } = op.kind { every } else { 1 };
-            let times = job.iterations / every - begun / every;
-            unsent.count(job.tag(load, exchange.traffic), messages.saturating_mul(times.into()));
+            let times = u64::from(match op.kind {
+                OpKind::Write { every, .. } => job.iterations / every - begun / every,
+                _ => job.iterations - begun,
+            });
+            let is_alike = |other: &Op| (other.kind, other.traffic) == (op.kind, op.traffic);
+            let mut recent = later.iter_mut().rev().take(MAX_COMPARED);
+            match recent.find(|it| is_alike(&ops[it.0 as usize])) {
+                Some((_, sum)) => *sum += times,
+                None => later.push((index, times)),
+            }
         }
+        later
     }
 }
