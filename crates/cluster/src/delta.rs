@@ -39,8 +39,14 @@ impl<'a> Base<'a> {
     }
 
     pub fn delta_to(&self, text: &str) -> Delta {
-        let mut pieces = Vec::new();
-        for line in text.split_inclusive('\n') {
+        let (mut pieces, mut rest) = (Vec::new(), text);
+        while !rest.is_empty() {
+            if let Some(Piece::Base(_, end)) = pieces.last_mut() {
+                let equal = nearly_all_equal_lines(&self.text[*end..], rest);
+                (*end, rest) = (*end + equal, &rest[equal..]);
+            }
+            let Some(line) = rest.split_inclusive('\n').next() else { break };
+            rest = &rest[line.len()..];
             if let Some(Piece::Base(_, end)) = pieces.last_mut()
                 && self.text[*end..].starts_with(line)
             {
@@ -55,6 +61,14 @@ impl<'a> Base<'a> {
         }
         Delta(pieces)
     }
+}
+
+/// The length of some whole lines with which both texts begin. It compares blocks, which is much faster than lines.
+fn nearly_all_equal_lines(one: &str, other: &str) -> usize {
+    const BLOCK: usize = 32;
+    let [blocks, others] = [one, other].map(|it| it.as_bytes().as_chunks::<BLOCK>().0);
+    let equal = BLOCK * std::iter::zip(blocks, others).take_while(|(a, b)| a == b).count();
+    one.as_bytes()[..equal].iter().rposition(|&byte| byte == b'\n').map_or(0, |at| at + 1)
 }
 
 impl Delta {
@@ -91,9 +105,10 @@ mod tests {
     fn a_delta_gives_back_any_text() {
         let mut rng = fastrand::Rng::with_seed(1);
         for _ in 0..2000 {
-            let [base, text] = [(); 2].map(|()| {
-                String::from_iter((0..rng.u8(..30)).flat_map(|_| rng.choice(['a', 'µ', '\n'])))
+            let [head, one, other, tail] = [(); 4].map(|()| {
+                String::from_iter((0..rng.u8(..100)).flat_map(|_| rng.choice(['a', 'µ', '\n'])))
             });
+            let [base, text] = [one, other].map(|middle| format!("{head}{middle}{tail}"));
             let json = serde_json::to_string(&Base::new(&base).delta_to(&text)).unwrap();
             let delta: Delta = serde_json::from_str(&json).unwrap();
             assert_eq!(delta.apply(base.as_bytes()).unwrap(), text);

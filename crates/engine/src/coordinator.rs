@@ -88,6 +88,7 @@ impl Coordinator<'_> {
                 take_checkpoint(executor, &mut batcher, barrier)?;
             }
             if should_stop {
+                batcher.checkpointer.iter().for_each(|it| it.note_stop());
                 break (EndReason::Interrupted, progress, now);
             }
         };

@@ -103,9 +103,11 @@ impl Job {
         scenario: &str,
         files: impl IntoIterator<Item = (&'a str, Key)>,
     ) -> Key {
-        let mut hasher = blake3::Hasher::new();
+        // BLAKE3 hashes several kilobytes side by side only if it is given them at once.
+        let mut bytes = Vec::with_capacity(scenario.len() + 256);
         let mut add = |part: &[u8]| {
-            hasher.update(&(part.len() as u64).to_le_bytes()).update(part);
+            bytes.extend((part.len() as u64).to_le_bytes());
+            bytes.extend(part);
         };
         for part in [build.as_bytes(), label.as_bytes(), &seed.to_le_bytes(), scenario.as_bytes()] {
             add(part);
@@ -114,7 +116,7 @@ impl Job {
             add(name.as_bytes());
             add(hash.as_bytes());
         }
-        hasher.finalize()
+        blake3::hash(&bytes)
     }
 
     /// Whether `toml` is this job's resolved scenario. An earlier version wrote the same scenario

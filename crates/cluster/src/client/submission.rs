@@ -19,6 +19,8 @@ use crate::{Hash, bundle};
 
 const JOBS_IN_A_REQUEST: usize = 200;
 const REQUESTS_AT_ONCE: usize = 16;
+/// A batch of this many runs takes seconds to prepare.
+const MANY_RUNS: usize = 50_000;
 const TELL_PROGRESS_EVERY: Duration = Duration::from_secs(3);
 /// A comparison with more runs than this takes its turns as a sweep does.
 const MAX_INTERACTIVE_RUNS: usize = 64;
@@ -88,6 +90,9 @@ impl Jobs<'_> {
 
 impl<'a> Submission<'a> {
     pub fn of(batch: &'a Batch, job_options: JobOptions) -> Self {
+        if batch.jobs.len() >= MANY_RUNS {
+            tracing::warn!("preparing {} runs for the cluster", batch.jobs.len());
+        }
         let (outline, mut seen, mut bases) = (batch.manifest(), HashSet::new(), Vec::new());
         let (mut jobs, mut files) = (Vec::new(), BTreeMap::new());
         for (position, ((job, _), entry)) in batch.jobs.iter().zip(&outline.jobs).enumerate() {

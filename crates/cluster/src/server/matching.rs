@@ -45,7 +45,7 @@ impl Mirror {
     ///
     /// An interactive run goes before an interactive run's windows, and those before a sweep's run
     /// and then its windows. But no windows go before the run of an owner who has a smaller share.
-    /// Moves come last.
+    /// A move leaves a core for the work that waits, so only an urgent run goes before it.
     pub fn find_work(
         &mut self,
         place: (usize, usize),
@@ -115,9 +115,6 @@ impl Mirror {
             .min_by_key(|it| (!it.is_interactive, shares[it.owner], self.offers[&it.run].served));
         let fresh =
             fresh.filter(|fresh| windows.is_none_or(|it| !self.windows_go_first(&it, fresh)));
-        if let Some(turn) = fresh.or(windows) {
-            return Some(Choice { turn, lenders: lenders(&turn), is_windows: fresh.is_none() });
-        }
         let may_come = |turn: &Turn<'_>| {
             fits(turn)
                 && is_eligible(turn.run)
@@ -126,13 +123,19 @@ impl Mirror {
         };
         // The worker's speed may have changed since it asked.
         let speed = self.workers.get(&id).unwrap_or(worker).pace.speed;
-        let (turn, lenders) = if room.lenders.is_empty() {
-            (self.run_to_move(id, speed, room.more_cores.saturating_add(1), may_come)?, Vec::new())
-        } else {
-            let (turn, lender) = self.runs_to_swap(speed, &room.lenders, may_come)?;
-            (turn, vec![(lender, self.threads_of(lender))])
-        };
-        Some(Choice { turn, lenders, is_windows: false })
+        let (waiting, free) = (fresh.or(windows), room.more_cores.saturating_add(1));
+        if room.lenders.is_empty()
+            && waiting.is_none_or(|it| !it.is_urgent())
+            && let Some(turn) =
+                self.run_to_move(id, speed, free, waiting.map(|it| it.sweep), may_come)
+        {
+            return Some(Choice { turn, lenders: Vec::new(), is_windows: false });
+        }
+        if let Some(turn) = waiting {
+            return Some(Choice { turn, lenders: lenders(&turn), is_windows: fresh.is_none() });
+        }
+        let (turn, lender) = self.runs_to_swap(speed, &room.lenders, may_come)?;
+        Some(Choice { turn, lenders: vec![(lender, self.threads_of(lender))], is_windows: false })
     }
 
     /// Whether any run or window waits for a worker that `is_idle`, or else may borrow a busy one's cores.

@@ -101,12 +101,14 @@ impl Mirror {
     }
 
     /// Of the runs that would gain by moving to a `worker` with so many `free` cores of this `speed`, the one
-    /// that would otherwise end last.
+    /// that would otherwise end last. While some sweep is `waiting` for those cores, a run moves only if it is
+    /// stalled, or if it is interactive, of another sweep, and gains without more cores.
     pub fn run_to_move(
         &self,
         worker: WorkerId,
         speed: f64,
         free: usize,
+        waiting: Option<Hash>,
         may_come: impl Fn(&Turn<'_>) -> bool,
     ) -> Option<Turn<'_>> {
         let paces = self.paces.0.values().filter(|it| it.attempt.worker != worker);
@@ -116,7 +118,9 @@ impl Mirror {
             let seconds = if pace.is_stalled && self.offer_of(load.run).is_none() {
                 f64::INFINITY
             } else {
-                let (work, most) = (load.work_left?, free.min(pace.useful_threads));
+                let most =
+                    free.min(if waiting.is_some() { pace.threads } else { pace.useful_threads });
+                let work = load.work_left?;
                 let pays = |threads| {
                     let there = rate(speed, threads);
                     there > NOTICEABLY_FASTER * load.rate
@@ -128,7 +132,8 @@ impl Mirror {
                 pays.then_some(work / load.rate)?
             };
             let turn = self.queue.turn_of(load.run, Duration::ZERO).filter(&may_come)?;
-            Some((seconds, turn))
+            let goes_first = waiting.is_none_or(|sweep| turn.is_interactive && turn.sweep != sweep);
+            (goes_first || seconds.is_infinite()).then_some((seconds, turn))
         });
         candidates.max_by(|a, b| a.0.total_cmp(&b.0).then(a.1.run.cmp(&b.1.run))).map(|it| it.1)
     }

@@ -402,3 +402,17 @@ fn owners_get_equal_shares_over_a_minute() {
         }
     }
 }
+
+#[test]
+fn an_interactive_run_moves_to_a_faster_core_although_a_sweep_always_waits() {
+    let mut world = World::new(1);
+    world.add_worker(1, 1.0);
+    world.submit("ann", true, 300.0);
+    (0..4).for_each(|_| world.step());
+    world.add_worker(1, 3.0);
+    (0..100).for_each(|_| world.submit("bob", false, 9.0));
+    while world.runs.values().any(|it| it.request.is_interactive && it.record.state.is_pending()) {
+        world.step();
+    }
+    assert!(world.now < 125.0, "{}", world.now);
+}

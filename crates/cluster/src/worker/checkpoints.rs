@@ -141,6 +141,11 @@ impl CheckpointStore for ServerCheckpoints<'_> {
     fn max_loss(&self) -> Duration {
         MAX_LOSS
     }
+
+    /// Nobody will read this attempt's tables, so the next need not wait for them.
+    fn run_has_stopped(&self) {
+        report(&Report::HandedOn);
+    }
 }
 
 #[cfg(test)]

@@ -10,7 +10,7 @@ const MEASURE_FOR: Duration = Duration::from_millis(1500);
 /// A process that has had no CPU time for this long is stalled.
 const STALLED_AFTER: Duration = Duration::from_secs(10);
 /// Replaying a checkpoint's log takes about this share of the time in which the run wrote it.
-const REPLAY_SHARE: f64 = 0.03;
+const REPLAY_SHARE: f64 = 0.05;
 /// Every server hears of each new report, so figures that have changed by less than this share are kept.
 const TOLERANCE: f64 = 0.05;
 

@@ -58,6 +58,8 @@ enum Task {
     Log(Vec<Vec<u8>>),
     /// Stores and publishes a checkpoint, whose log is everything that has been appended so far.
     Checkpoint { barrier: BarrierState, state: State, wall_time: Duration, snapshot_time: Duration },
+    /// Tells the store that the run has stopped.
+    Stop,
 }
 
 /// Sends entries of the log to the [`CheckpointWriter`], unless that has given up.
@@ -146,6 +148,11 @@ impl Checkpointer {
         Ok(())
     }
 
+    /// Says that the checkpoint which has just been taken is the run's last.
+    pub fn note_stop(&self) {
+        self.send(Task::Stop);
+    }
+
     fn send(&self, task: Task) {
         // Sending fails if the writer has given up. The run then continues without new checkpoints.
         _ = self.tasks.send(task);
@@ -176,6 +183,7 @@ impl CheckpointWriter<'_> {
                         self.tail.extend(entry);
                     }
                 }
+                Task::Stop => self.checkpoints.store.run_has_stopped(),
                 Task::Checkpoint { barrier, state, wall_time, snapshot_time } => {
                     let started = Instant::now();
                     self.store_tail()?;

@@ -57,6 +57,8 @@ pub trait CheckpointStore: Sync {
     fn max_loss(&self) -> Duration {
         Duration::MAX
     }
+    /// Is told that the run has stopped, and that it will publish nothing more. It has yet to finish its tables.
+    fn run_has_stopped(&self) {}
 }
 
 /// Where and when a run takes checkpoints.

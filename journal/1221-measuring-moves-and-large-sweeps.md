@@ -1,0 +1,1 @@
+# Measuring moves and large sweeps
