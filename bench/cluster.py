@@ -293,7 +293,7 @@ def faults():
 
 def start(args: str, owner: str = "ann") -> subprocess.Popen[bytes]:
     env, quiet = {**os.environ, "FABRIC_BENCH_USER": owner}, subprocess.DEVNULL
-    return subprocess.Popen([options.binary, *args.split()], env=env, stdout=quiet, stderr=quiet)
+    return subprocess.Popen([options.binary, *args.split()], env=env, stdout=quiet, stderr=quiet, process_group=0)
 
 
 def long_scenario(seconds: int, name: str = "long") -> str:
@@ -321,6 +321,8 @@ def worker(name: str, speed: float = 1) -> Iterator[subprocess.Popen[bytes]]:
     try:
         yield process
     finally:
+        if process.poll() and name != "first":
+            print(f"{name} ended early, with {process.returncode}, so these figures do not count")
         process.kill()
         process.wait()
 
@@ -395,7 +397,6 @@ def uneven() -> None:
         works.append(usage.ru_utime + usage.ru_stime)
     works.sort(reverse=True)
     speeds = sorted(options.speeds, reverse=True)
-    best = max(sum(works[:count]) / sum(speeds[:count]) for count in range(1, len(works) + 1))
     options.workers = 0
     up()
     with contextlib.ExitStack() as stack:
@@ -407,12 +408,26 @@ def uneven() -> None:
         run.wait()
         took, runs = time.time() - began, all_runs()
         cluster = json.loads(call(f"cluster status --json {THERE}"))
-        spent = cpu_seconds(cluster)["workers and runs"]
-    print(
-        f"runs of {', '.join(f'{it:.0f}' for it in works)} CPU seconds took {took:.1f} s, and the best is {best:.1f}:"
-    )
-    print(f"  {took / best:.2f} times, with {sum(len(it['attempts']) for it in runs)} attempts; {load()}")
-    print(f"  the workers spent {spent:.0f} CPU seconds, against {sum(works):.0f} alone")
+        spent = {
+            it["name"]: cpu_seconds({"servers": [], "workers": [it]})["workers and runs"] for it in cluster["workers"]
+        }
+
+    def best(speeds: list[float]) -> float:
+        return max(sum(works[:count]) / sum(speeds[:count]) for count in range(1, len(works) + 1))
+
+    def seconds_busy(name: str) -> float:
+        own = [span for run in runs for it, span in zip(run["attempts"], spans(run)) if it["worker"] == name]
+        total = last = 0.0
+        for since, end in sorted(own):
+            total, last = total + max(0, end - max(since, last)), max(last, end)
+        return total
+
+    # A busy machine gives workers less than their speeds. These figures also count waits for a move as slowness.
+    got = sorted((cpu / max(seconds_busy(name), 1) for name, cpu in spent.items()), reverse=True)
+    print(f"runs of {', '.join(f'{it:.0f}' for it in works)} CPU seconds took {took:.1f} s; {load()}")
+    print(f"  {took / best(speeds):.2f} times the best at the speeds that were asked for")
+    print(f"  {took / best(got):.2f} times the best at those that the workers got:", *(f"{it:.2f}" for it in got))
+    print(f"  the workers spent {sum(spent.values()):.0f} CPU seconds, against {sum(works):.0f} alone")
     for run in runs:
         steps = (f"{it['worker']} {a - began:.0f}-{b - began:.0f}" for it, (a, b) in zip(run["attempts"], spans(run)))
         print(f"  {run['scheme']}:", ", ".join(steps))
