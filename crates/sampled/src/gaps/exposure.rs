@@ -138,7 +138,8 @@ impl<'a> ExposureMeter<'a> {
             let is_punctual = self.is_punctual.get(message.tag.0 as usize) == Some(&true);
             let can_meet = |other: Span| {
                 let drift = other.from.elapsed().scaled(if is_punctual { 0.0 } else { DRIFT });
-                distance(span, other) <= drift + span.length() * DELAY_IN_LENGTHS
+                let longest = Span { until: span.until + span.length() * DELAY_IN_LENGTHS, ..span };
+                distance(longest, other) <= drift
             };
             let mut outages = [src, message.dst].into_iter().filter_map(|it| self.outages.get(&it));
             if outages.any(|&it| can_meet(Span { until: it.until + recovery, ..it })) {

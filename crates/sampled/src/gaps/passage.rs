@@ -102,12 +102,14 @@ impl Passage<'_> {
         let rate = fabric.topology.ports(self.src)[0].cable.rate;
         let has_window = fabric.needs.depends_on_prompt_acks();
         let sending = if has_window { fabric.base_rtt * 2 } else { stale.length() };
-        let bytes = (self.message.bytes.0 as f32).min(rate.bytes_in(sending) as f32) / xoff;
+        let bytes = self.message.bytes.0 as f32;
+        let unacknowledged = bytes * (SLICES_IN_WINDOW / self.slices as f32).min(1.0);
+        let bytes = unacknowledged.min(rate.bytes_in(sending) as f32) / xoff;
         // Chebyshev's inequality holds if the mean of the looping bytes leaves room. Otherwise Markov's does.
         let mean = self.there.at_dead_end * rate.bytes_in(stale.length()) as f32 / xoff;
         let room = (1.0 - mean).max(0.0);
         let [filling, lump] = match is_sprayed(fabric) {
-            true => [bytes, bytes / self.packets(fabric)],
+            true => [bytes, fabric.settings.packet.payload.0 as f32 / xoff],
             false => [bytes.min(1.0), bytes],
         };
         self.meets(stale, fabric) * self.returning() * filling * (lump / (room * room)).min(1.0)

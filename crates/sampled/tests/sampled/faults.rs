@@ -140,15 +140,15 @@ fn timeouts_in_queues_have_a_bound_unless_a_round_trip_lasts_many() {
 
 #[test]
 fn bit_errors_leave_open_only_the_load_that_may_lose_a_last_packet() {
-    let reads = "reads = [{ tag = 'small', servers = '8-15', clients = '2-7', bytes = '4kB', count = 4000, every = '20ms' }]\n";
+    let reads = "reads = [{ tag = 'small', servers = '8-15', clients = '2-7', bytes = '4kB', count = 4000, every = '500us' }]\n";
     let text = |ber: &str| {
         let fault =
             format!("kind = 'bit_errors', a = 'leaf-0', b = 'spine-0', at = '0us', ber = {ber}");
         format!("{CLOS}{JOBS}{reads}faults = [{{ {fault} }}]")
     };
-    assert!(run(&text("2e-8"), &[]).metrics.get(ReadMax) > Some(10e6), "packets had no timeout");
+    assert!(run(&text("2e-8"), &[]).metrics.get(ReadMax) > Some(1e6), "no read waited for a later one");
     let [rare, some, many] = ["1e-12", "2e-8", "1e-6"].map(|it| run(&text(it), SAMPLED));
-    assert!(high(&rare, "small", ReadMax) < 10e6);
+    assert!(high(&rare, "small", ReadMax) < 1e6);
     assert_eq!(high(&some, "small", ReadMax), f64::INFINITY);
     assert!(high(&some, "far", IterationTime) < 21e6);
     assert_eq!(high(&many, "far", IterationTime), f64::INFINITY);
