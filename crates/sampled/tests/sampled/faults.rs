@@ -146,7 +146,10 @@ fn bit_errors_leave_open_only_the_load_that_may_lose_a_last_packet() {
             format!("kind = 'bit_errors', a = 'leaf-0', b = 'spine-0', at = '0us', ber = {ber}");
         format!("{CLOS}{JOBS}{reads}faults = [{{ {fault} }}]")
     };
-    assert!(run(&text("2e-8"), &[]).metrics.get(ReadMax) > Some(1e6), "no read waited for a later one");
+    assert!(
+        run(&text("2e-8"), &[]).metrics.get(ReadMax) > Some(1e6),
+        "no read waited for a later one"
+    );
     let [rare, some, many] = ["1e-12", "2e-8", "1e-6"].map(|it| run(&text(it), SAMPLED));
     assert!(high(&rare, "small", ReadMax) < 1e6);
     assert_eq!(high(&some, "small", ReadMax), f64::INFINITY);
