@@ -35,6 +35,8 @@ The model steps every QP that has data, and a rank of an all-to-all has data for
 In `llama-70b`, 20 of 97 s go to a phase with hardly any traffic on the network. That gives 2,500 transmissions for each rank's part in a collective.
 The windows of the sampled trace took 330 s, which is 35 transmissions for each unit of their work. They gain from all cores, and the pass from few, which is why 65% was right only on a large machine.
 
+A QP's slices are recorded only when its next ones begin, so a run with a single all-to-all reached only 31% by its end. The effort left is therefore also limited by the transmissions left. That limit came after the traces below.
+
 ## With those weights
 
 | Run | Used for a weight | CPU | 10% | 20% | 30% | 50% | 70% | 80% | 90% | 95% |
