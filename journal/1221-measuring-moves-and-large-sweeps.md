@@ -39,6 +39,13 @@ Five runs differ threefold in cost. Three workers of one core are asked to have 
 **These trials do not show that the goal of 1.25 is met.** The busy machine gave the workers about three quarters of their speeds, so the fourth column is too high. The fifth counts waits for a move as slowness, and a run's CPU time varied by a tenth, so it is too low.
 The trial needs an idle machine. Three more tries do not count: in one the runs were not slowed along with their workers, and in two, one of each build, slow workers ended early. We suspect SIGHUP to a process group with stopped members, and it did not recur once each worker had a group of its own.
 
+In one trial by hand, a worker of two cores had both runs of `kestrel-pinned` when a second joined 3 s later. One run moved within a second and got two threads, and the other then took the core that it had left.
+
+## The audit
+
+The new part `moves` kept every check that it tried, with seeds 495581 and 172768, and so did `crashes` and `queue` with seed 191450.
+With the first seed, no slowed run moved at all, because the usual users' sweeps always had a run waiting, and moves came last. An interactive or a stalled run now moves first, since it leaves a core for the work that waits.
+
 ## A large sweep: `accept`
 
 The client kept each job's resolved scenario of about 4 kB twice, resolved it again for every seed, and sent it whole.
