@@ -204,6 +204,12 @@ impl Header {
 }
 
 impl Descriptor {
+    /// Returns the descriptor of a new `packet`, which `store` boxes. Its header is made without reading the box.
+    #[inline(always)]
+    pub fn new(packet: Packet, store: impl FnOnce(Packet) -> Box<Packet>) -> Self {
+        Self { header: Header::of(&packet), packet: store(packet) }
+    }
+
     /// Puts together what [`Self::into_parts`] gave.
     #[inline(always)]
     pub fn from_parts(header: Header, packet: Box<Packet>) -> Self {

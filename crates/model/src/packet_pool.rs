@@ -3,7 +3,9 @@
 //! An ACK that has reached the sender is put here, and its memory holds the next data packet. The
 //! list is last in, first out, so that memory is usually still in the CPU cache.
 
-use crate::packet::Packet;
+use crate::ids::{NodeId, Priority, QpId};
+use crate::packet::{Kind, Packet};
+use crate::units::Bytes;
 
 /// CNPs and grants are allocated by one host and freed by another, so without a limit they would
 /// accumulate here.
@@ -12,9 +14,11 @@ const MAX_FREE_PACKETS: usize = 16_384;
 /// the packet this far from the top is prefetched.
 const PREFETCH_DEPTH: usize = 4;
 
+/// It has one list for the packets without an INT header, and one for those with. A packet without is then
+/// reused without being read.
 #[derive(Debug, Default)]
 #[expect(clippy::vec_box, reason = "the boxes are what is being kept")]
-pub(crate) struct PacketPool(Vec<Box<Packet>>);
+pub(crate) struct PacketPool([Vec<Box<Packet>>; 2]);
 
 impl PacketPool {
     pub fn recycle(&mut self, mut packet: Box<Packet>) {
@@ -26,26 +30,24 @@ impl PacketPool {
     #[inline(always)]
     pub fn recycle_plain(&mut self, packet: Box<Packet>) {
         debug_assert!(packet.ext.is_none());
-        if self.0.len() < MAX_FREE_PACKETS {
-            self.0.push(packet);
+        let spares = &mut self.0[usize::from(packet.telemetry.is_some())];
+        if spares.len() < MAX_FREE_PACKETS {
+            spares.push(packet);
         } else {
             std::hint::cold_path();
         }
     }
 
-    /// Boxes a new data packet, reusing a free one if possible. If it `carries_telemetry`, it is
+    /// Boxes a new data packet, which has no INT header, reusing a free one if possible. If it `carries_telemetry`, it is
     /// given an empty INT header.
     #[inline(always)]
     pub fn allocate(&mut self, packet: Packet, carries_telemetry: bool) -> Box<Packet> {
-        let fits = |spare: &mut Box<Packet>| spare.telemetry.is_some() == carries_telemetry;
-        let Some(mut spare) = self.0.pop_if(fits) else {
-            std::hint::cold_path();
-            return self.allocate_anew(Box::new(packet), carries_telemetry);
-        };
-        if let Some(coming) = self.0.get(self.0.len().wrapping_sub(PREFETCH_DEPTH)) {
+        let spares = &mut self.0[usize::from(carries_telemetry)];
+        let mut spare = spares.pop().unwrap_or_else(|| blank(carries_telemetry));
+        if let Some(coming) = spares.get(spares.len().wrapping_sub(PREFETCH_DEPTH)) {
             crate::prefetch(&**coming);
         }
-        let mut telemetry = spare.telemetry.take();
+        let mut telemetry = if carries_telemetry { spare.telemetry.take() } else { None };
         if let Some(telemetry) = &mut telemetry {
             telemetry.clear();
         }
@@ -53,12 +55,28 @@ impl PacketPool {
         std::mem::forget(std::mem::replace(&mut *spare, Packet { telemetry, ..packet }));
         spare
     }
+}
 
-    #[cold]
-    fn allocate_anew(&mut self, mut packet: Box<Packet>, carries_telemetry: bool) -> Box<Packet> {
-        // A spare that does not fit would otherwise hide all the others.
-        self.0.pop();
-        packet.telemetry = carries_telemetry.then(Box::default);
-        packet
-    }
+#[cold]
+fn blank(carries_telemetry: bool) -> Box<Packet> {
+    Box::new(Packet {
+        kind: Kind::Data,
+        src: NodeId(0),
+        dst: NodeId(0),
+        qp: QpId(0),
+        entropy: 0,
+        offset: Bytes::ZERO,
+        stamp: 0,
+        frame_bytes: 0,
+        priority: Priority::ROCE,
+        ttl: 0,
+        is_marked: false,
+        ack_request: false,
+        coalesced: 0,
+        early: [0; 4],
+        is_routine: false,
+        ends_message: false,
+        telemetry: carries_telemetry.then(Box::default),
+        ext: None,
+    })
 }

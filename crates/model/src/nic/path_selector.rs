@@ -106,11 +106,11 @@ impl PathSelector {
     /// Returns whether the next packet would take a value that has just come back unmarked.
     #[inline(always)]
     pub fn has_value_to_reuse(&self) -> bool {
-        match self {
-            Self::Oblivious { .. } => false,
-            Self::Reps(reps) => reps.unused > 0,
-            Self::Mixed(mixed) => mixed.has_value_to_reuse(),
+        if let Self::Reps(reps) = self {
+            return reps.unused > 0;
         }
+        std::hint::cold_path();
+        matches!(self, Self::Mixed(mixed) if mixed.has_value_to_reuse())
     }
 
     /// Notes the ACK of a packet with this `entropy`.

@@ -170,7 +170,6 @@ impl Nic {
             for others in 0..waiting.len().min(PREFETCHED_QPS) {
                 forecast.add(waiting.get(others).copied().unwrap_or_default());
             }
-            tx_port.first_reply().map(prefetch);
         }
         if !self.sender.has_bursts {
             forecast.whole = forecast.count;
@@ -183,7 +182,7 @@ impl Nic {
     #[inline(always)]
     pub fn prefetch_parts(&self, inbox: &[InboxEntry], forecast: &Forecast, fabric: &Fabric) {
         self.for_each_qp(forecast, forecast.whole..forecast.count, |qp| {
-            if qp.ends_burst_within(LAST_PACKETS, fabric) {
+            if !qp.has_burst_beyond(LAST_PACKETS, fabric) {
                 qp.prefetch_all();
             }
         });

@@ -173,9 +173,14 @@ impl RateLimiter {
         }
         self.last_sent_at = now;
         if !self.is_delay_current || self.last_frame != frame.0 as u32 {
-            self.last_frame = frame.0 as u32;
-            self.pace(fabric);
+            self.pace_another_frame(frame, fabric);
         }
+    }
+
+    #[inline(never)]
+    fn pace_another_frame(&mut self, frame: Bytes, fabric: &Fabric) {
+        self.last_frame = frame.0 as u32;
+        self.pace(fabric);
     }
 
     /// Returns whether, until the next event or tick, every `frame` of this size will be paced like the
@@ -201,13 +206,14 @@ impl RateLimiter {
         self.update_limits(now, CcEvent::Sent(span), fabric);
     }
 
-    /// As [`Self::on_sent`], for a packet that has started on one of several ports.
+    /// As [`Self::on_sent`], for a packet that may have started on one of several ports.
     ///
     /// Ports work side by side, so a packet that has waited for a busy one must not hold up the
     /// packets for the others. The pacer therefore counts from when it allowed the packet, but never
-    /// so far back that one port would get a burst. That is at most `slack` before now.
+    /// so far back that one port would get a burst. That is at most `slack` before now, which is zero for a QP
+    /// with one port.
     #[inline(always)]
-    pub fn on_sent_on_one_of_several(
+    pub fn on_sent_with_slack(
         &mut self,
         now: Time,
         (frame, span): (Bytes, Bytes),
@@ -241,7 +247,7 @@ impl RateLimiter {
 
     /// Returns the earliest time at which the pacer lets the next packet start.
     #[inline(always)]
-    fn paced_until(&self) -> Time {
+    pub fn paced_until(&self) -> Time {
         self.last_sent_at + self.pacing_delay
     }
 
@@ -257,7 +263,7 @@ impl RateLimiter {
     pub fn is_window_full(&self, in_flight: Bytes) -> bool {
         // The congestion window is fractional, and less than one byte of room does not count.
         let has_room = in_flight.as_f64() + 1.0 <= self.send_limits.window;
-        !has_room && in_flight != Bytes::ZERO
+        !has_room & (in_flight != Bytes::ZERO)
     }
 
     /// Returns the congestion window in bytes, which is infinite if the scheme has none.

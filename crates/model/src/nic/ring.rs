@@ -50,16 +50,24 @@ impl<T: Default> Ring<T> {
         Some(std::mem::take(&mut self.slots[index]))
     }
 
-    /// Removes the first item, which must exist, and adds `item`.
+    /// Passes the first item to `turn`, and moves it to the back if that returns true, until it returns false. `turn`
+    /// is also given the item so many places `ahead`, if there is one. The queue must not be empty.
     #[inline(always)]
-    pub fn rotate(&mut self, item: T)
+    pub fn take_turns(&mut self, ahead: usize, mut turn: impl FnMut(T, Option<T>) -> bool)
     where
         T: Copy,
     {
-        debug_assert!(!self.is_empty());
-        let index = self.index_of(self.tail);
-        self.slots[index] = item;
-        (self.head, self.tail) = (self.head.wrapping_add(1), self.tail.wrapping_add(1));
+        let (len, mut head) = (self.len(), self.head as usize);
+        let slots = &mut self.slots[..];
+        assert!(len > 0 && !slots.is_empty());
+        let mask = slots.len() - 1;
+        while let item = slots[head & mask]
+            && turn(item, (ahead < len).then(|| slots[(head + ahead) & mask]))
+        {
+            slots[(head + len) & mask] = item;
+            head += 1;
+        }
+        (self.head, self.tail) = (head as u32, (head + len) as u32);
     }
 
     /// Returns the item that has so many `others` before it.
@@ -119,9 +127,12 @@ mod tests {
                         ring.retain(|it| it % 2 == 0);
                         expected.retain(|it| it % 2 == 0);
                     }
-                    1..5 if expected.pop_front().is_some() => {
-                        ring.rotate(step);
-                        expected.push_back(step);
+                    1..5 if !expected.is_empty() => {
+                        let mut turns = 0..step;
+                        ring.take_turns(1, |first, second| {
+                            assert_eq!((first, second), (expected[0], expected.get(1).copied()));
+                            turns.next().inspect(|_| expected.rotate_left(1)).is_some()
+                        });
                     }
                     1..15 => prop_assert_eq!(ring.pop(), expected.pop_front()),
                     _ => {

@@ -133,26 +133,20 @@ impl Routine<'_> {
             self.run_timers(at, cx);
             let Some((_, id, packet, task)) = arrival else { return Stop::Horizon };
             cx.move_to(at);
-            let mut port = self.index_of(id);
-            let mut may_affect_others = false;
             match task {
                 Task::Decline => return Stop::Packet(id, packet),
                 Task::Answer if !self.tx.sender.answers_plainly => return Stop::Reply(id, packet),
-                Task::Answer => self.tx.tx_ports[port].enqueue_packet(packet),
+                Task::Answer => self.tx.tx_ports[self.index_of(id)].answer(packet.into(), cx),
                 Task::Acknowledge => {
-                    let qp_port = self.tx.sender.on_ack(id, packet, self.tx.tx_ports, cx);
+                    self.tx.sender.on_ack(id, packet, self.tx.tx_ports, cx);
                     if !self.tx.sender.completion_queue.is_empty() {
                         return Stop::Completion;
                     }
-                    port = self.index_of(qp_port);
-                    may_affect_others = self.sprays();
-                    if may_affect_others {
-                        let Some(first) = next_to_serve(self.tx.tx_ports, 0) else { continue };
-                        port = first;
+                    if let Some(port) = next_to_serve(self.tx.tx_ports, 0) {
+                        self.tx.serve_from(port, self.sprays(), at, cx);
                     }
                 }
             }
-            self.tx.serve_from(port, may_affect_others, at, cx);
         }
     }
 

@@ -117,11 +117,6 @@ impl Scoreboard {
         self.is_ack_deferred = is_deferred;
     }
 
-    /// Returns what [`Self::set_ack_deferred`] was last told.
-    pub fn is_ack_deferred(&self) -> bool {
-        self.is_ack_deferred
-    }
-
     /// Returns whether the next packet is a tail loss probe.
     pub fn is_probing(&self) -> bool {
         self.is_probing
@@ -142,35 +137,42 @@ impl Scoreboard {
         if self.lost.is_empty() { None } else { self.lost.pop_first() }
     }
 
-    #[inline(always)]
+    /// Notes that the packet at `offset`, which takes `span` bytes of the stream, has been sent.
     pub fn on_sent(&mut self, now: Time, offset: Bytes, span: Bytes, fabric: &Fabric) {
-        if self.newest_offset < offset || self.packets.is_empty() {
-            let (sent_at, span) = (now, span.0 as u32);
-            self.packets.push_back(SentPacket {
-                offset,
-                sent_at,
-                span,
-                has_arrived: false,
-                is_resent: false,
-            });
-            self.newest_offset = offset;
-        } else {
-            self.on_resent(now, offset, fabric);
-        }
-        self.in_flight += span;
         self.is_probing = false;
-        if let Some(detector) = &mut self.detector {
-            detector.on_sent(now);
+        if self.newest_offset < offset || self.packets.is_empty() {
+            return self.on_first_sent(now, offset, span);
         }
-    }
-
-    #[cold]
-    fn on_resent(&mut self, now: Time, offset: Bytes, fabric: &Fabric) {
         if let Some(index) = self.index_of(offset, fabric.full_span()) {
             self.packets[index].sent_at = now;
             self.packets[index].is_resent = true;
             self.resends.push_back(Resend { sent_at: now, offset, follows: self.newest_offset });
             self.oldest_sent_at = Time::NEVER;
+        }
+        self.count_departure(now, span);
+    }
+
+    /// Does as [`Self::on_sent`], for a packet that lies beyond all others and is no tail loss probe.
+    #[inline(always)]
+    pub fn on_first_sent(&mut self, now: Time, offset: Bytes, span: Bytes) {
+        debug_assert!(!self.is_probing && self.packets.back().is_none_or(|it| it.offset < offset));
+        let (has_arrived, is_resent) = (false, false);
+        self.packets.push_back(SentPacket {
+            offset,
+            sent_at: now,
+            span: span.0 as u32,
+            has_arrived,
+            is_resent,
+        });
+        self.newest_offset = offset;
+        self.count_departure(now, span);
+    }
+
+    #[inline(always)]
+    fn count_departure(&mut self, now: Time, span: Bytes) {
+        self.in_flight += span;
+        if let Some(detector) = &mut self.detector {
+            detector.on_sent(now);
         }
     }
 
@@ -248,13 +250,16 @@ impl Scoreboard {
     /// scheme should be told of a loss, and when to call this again if no packet or ACK comes first.
     #[inline(always)]
     pub fn find_losses(&mut self, now: Time, fabric: &Fabric) -> (bool, Time) {
-        match self.deadlines(fabric) {
-            Some((_, lost_at, probe_at)) if lost_at.min(probe_at) > now => {
-                (false, lost_at.min(probe_at))
-            }
-            Some(_) => self.take_out_overdue(now, fabric),
-            None => (false, Time::NEVER),
+        match self.next_deadline(fabric) {
+            deadline if deadline > now => (false, deadline),
+            _ => self.take_out_overdue(now, fabric),
         }
+    }
+
+    /// Returns when [`Self::find_losses`] will next have something to do, if no packet or ACK comes first.
+    #[inline(always)]
+    pub fn next_deadline(&mut self, fabric: &Fabric) -> Time {
+        self.deadlines(fabric).map_or(Time::NEVER, |(_, lost_at, probe_at)| lost_at.min(probe_at))
     }
 
     /// Returns when the oldest packet in flight was sent, when it will count as lost, and when a tail loss probe

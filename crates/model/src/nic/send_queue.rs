@@ -237,7 +237,8 @@ impl SendQueue {
     #[inline(always)]
     pub fn take_ordinary_packet(&mut self, span: Bytes) -> Bytes {
         let offset = self.snd_nxt;
-        self.snd_nxt += span;
+        // The packet ends within its message, so this cannot overflow.
+        self.snd_nxt.0 += span.0;
         offset
     }
 

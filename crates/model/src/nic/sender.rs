@@ -19,6 +19,7 @@ use super::qp::{QpAttrs, QueuePair, SendCounters};
 use super::ring::Ring;
 use super::tx_port::TxPort;
 use crate::context::Context;
+use crate::descriptor::Descriptor;
 use crate::ecmp::{EntropyPicker, QpIdentity, QpPath};
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId, Priority, QpId};
@@ -124,18 +125,18 @@ impl Sender {
     /// Prefetches for the QPs that are `waiting` at a port, if they are too many for that to have been done
     /// before the NIC ran.
     #[inline(always)]
-    fn prefetch_coming_turns(&self, waiting: &Ring<QpId>) {
+    fn prefetch_coming_turns(&self, waiting: &Ring<QpId>, fabric: &Fabric) {
         if waiting.len() >= PREFETCHED_QPS {
-            self.prefetch_turns_of_many(waiting);
+            self.prefetch_turns_of_many(waiting, fabric);
         }
     }
 
     #[inline(never)]
-    fn prefetch_turns_of_many(&self, waiting: &Ring<QpId>) {
+    fn prefetch_turns_of_many(&self, waiting: &Ring<QpId>, fabric: &Fabric) {
         let qp = |others| self.qp(*waiting.get(others)?);
         if self.has_bursts {
             qp(PREFETCHED_QPS - 1).map(QueuePair::prefetch_burst);
-            qp(4).filter(|it| !it.has_burst()).map(QueuePair::prefetch_all);
+            qp(4).filter(|it| !it.has_burst_beyond(0, fabric)).map(QueuePair::prefetch_all);
         } else {
             qp(PREFETCHED_QPS - 1).map(QueuePair::prefetch_all);
         }
@@ -196,9 +197,6 @@ impl Sender {
         };
         let qp = self.qps[id.index_from(self.first_id)].as_mut().expect("the QP is open");
         qp.prefetch_all();
-        if qp.attrs.kind != ChannelKind::ClearToSend {
-            tx_ports.iter_mut().for_each(|tx_port| tx_port.make_usual(qp.attrs.priority));
-        }
         self.busy_qps += usize::from(qp.is_idle());
         qp.note_change(&mut self.unchecked);
         qp.post(ready, work_request, cx);
@@ -236,7 +234,7 @@ impl Sender {
         });
     }
 
-    /// Does as [`Self::on_reply`] for an ACK without an extension, and frees it. Returns the port of its QP.
+    /// Does as [`Self::on_reply`] for an ACK without an extension, and frees it.
     #[inline(always)]
     pub fn on_ack(
         &mut self,
@@ -244,42 +242,34 @@ impl Sender {
         ack: Box<Packet>,
         tx_ports: &mut [TxPort],
         cx: &mut Context<'_>,
-    ) -> PortId {
-        let qp_port = match self.qps.get_mut(ack.qp.index_from(self.first_id)) {
-            Some(Some(qp)) if !qp.has_options => {
-                qp.note_change(&mut self.unchecked);
-                let (qp_port, has_ended) =
-                    qp.take_ack::<false>(port, &ack, tx_ports, &mut self.pacing_timers, cx);
-                if let Some(newly_acked) = has_ended {
-                    self.complete_acked(ack.qp, newly_acked, tx_ports, cx);
-                }
-                qp_port
-            }
-            _ => self.on_ack_with_options(port, &ack, tx_ports, cx),
-        };
-        cx.out.packet_pool.recycle_plain(ack);
-        qp_port
+    ) {
+        match self.qp(ack.qp) {
+            Some(qp) if qp.has_options => self.on_ack_of::<true>(port, ack, tx_ports, cx),
+            Some(_) => self.on_ack_of::<false>(port, ack, tx_ports, cx),
+            None => self.on_reply(port, &ack, tx_ports, cx),
+        }
     }
 
     #[inline(never)]
-    fn on_ack_with_options(
+    fn on_ack_of<const OPTIONS: bool>(
         &mut self,
         port: PortId,
-        ack: &Packet,
+        ack: Box<Packet>,
         tx_ports: &mut [TxPort],
         cx: &mut Context<'_>,
-    ) -> PortId {
-        end_silence(&mut tx_ports[port.index()], ack);
-        let Some(Some(qp)) = self.qps.get_mut(ack.qp.index_from(self.first_id)) else {
-            return port;
-        };
-        qp.note_change(&mut self.unchecked);
-        let (qp_port, has_ended) =
-            qp.take_ack::<true>(port, ack, tx_ports, &mut self.pacing_timers, cx);
-        if let Some(newly_acked) = has_ended {
-            self.complete_acked(ack.qp, newly_acked, tx_ports, cx);
+    ) {
+        let id = ack.qp;
+        let qp = self.qps[id.index_from(self.first_id)].as_deref_mut().expect("the QP is open");
+        if OPTIONS {
+            end_silence(&mut tx_ports[port.index()], &ack);
         }
-        qp_port
+        qp.note_change(&mut self.unchecked);
+        let outcome = qp.on_ack::<OPTIONS>(port, &ack, cx);
+        cx.out.packet_pool.recycle_plain(ack);
+        match outcome {
+            None => qp.resume_as::<OPTIONS>(tx_ports, &mut self.pacing_timers, cx),
+            Some(newly_acked) => self.complete_acked(id, newly_acked, tx_ports, cx),
+        }
     }
 
     #[cold]
@@ -318,11 +308,11 @@ impl Sender {
             if self.qps.len() > PREFETCHED_QPS {
                 self.qp(self.pacing_timers.next_id()).map(QueuePair::prefetch_all);
             }
-            if let Some(qp) = &mut self.qps[id.index_from(self.first_id)]
+            if let Some(qp) = self.qps[id.index_from(self.first_id)].as_deref_mut()
                 && qp.pacing_timer_at == cx.now
             {
                 qp.pacing_timer_at = Time::NEVER;
-                qp.schedule(tx_ports, &mut self.pacing_timers, cx);
+                qp.resume(tx_ports, &mut self.pacing_timers, cx);
                 port = qp.attrs.port;
             }
         }
@@ -348,69 +338,63 @@ impl Sender {
         }
     }
 
-    /// Sends one packet of the QP `id`, which the idle port at this index has just dequeued. The QP's limits may
-    /// have tightened while it waited, in which case it sends nothing and is scheduled again. If the packet
-    /// is in a burst, the port may go on sending before the time `until`.
+    /// Sends one packet of the QP `id`, which its idle port has just dequeued. The QP's limits may
+    /// have tightened while it waited, in which case it sends nothing and is scheduled again.
+    pub fn send_from(&mut self, id: QpId, tx_ports: &mut [TxPort], cx: &mut Context<'_>) {
+        if let Some(qp) = self.qps[id.index_from(self.first_id)].as_deref_mut() {
+            qp.note_change(&mut self.unchecked);
+            qp.take_turn(tx_ports, &mut self.counters, &mut self.pacing_timers, cx);
+        }
+    }
+
+    /// Does likewise for the first QP at the idle port at this index, where only the QPs of the usual queue are
+    /// waiting. If its packet is in a burst, the port may go on sending before the time `until`.
     #[inline(always)]
-    pub fn send_from(
+    pub fn send_from_usual_queue(
         &mut self,
-        id: QpId,
         (tx_ports, port): (&mut [TxPort], usize),
         until: Time,
         cx: &mut Context<'_>,
     ) {
-        self.prefetch_coming_turns(tx_ports[port].usual_qps());
-        let Some(qp) = &mut self.qps[id.index_from(self.first_id)] else { return };
-        if qp.is_in_burst(cx.now) {
-            return self.send_bursts(id, &mut tx_ports[port], until, cx);
+        let tx_port = &mut tx_ports[port];
+        self.prefetch_coming_turns(tx_port.usual_qps(), cx.fabric);
+        let id = tx_port.usual_qps().get(0).expect("a QP is waiting");
+        match self.qps[id.index_from(self.first_id)].as_deref_mut() {
+            Some(qp) if qp.is_in_burst(cx.now) => self.send_bursts(tx_port, until, cx),
+            Some(qp) => {
+                tx_port.dequeue_usual_qp();
+                qp.note_change(&mut self.unchecked);
+                qp.take_turn(tx_ports, &mut self.counters, &mut self.pacing_timers, cx);
+            }
+            None => tx_port.dequeue_usual_qp(),
         }
-        qp.note_change(&mut self.unchecked);
-        qp.take_turn(tx_ports, &mut self.counters, &mut self.pacing_timers, cx);
     }
 
-    /// Sends a packet of the burst of the QP `id`, which `tx_port` has just dequeued. The port then goes on with
-    /// the round robin until the time `until`, for as long as each QP in turn is in a burst.
+    /// Goes on with the round robin of an idle port until the time `until`, for as long as each QP in turn is in a
+    /// burst. The first must be, and sends in any case.
     #[inline(never)]
-    fn send_bursts(
-        &mut self,
-        mut id: QpId,
-        tx_port: &mut TxPort,
-        until: Time,
-        cx: &mut Context<'_>,
-    ) {
+    fn send_bursts(&mut self, tx_port: &mut TxPort, until: Time, cx: &mut Context<'_>) {
         let cx = &mut Context { out: cx.out, ..*cx };
+        let until = until.min(self.pacing_timers.next_time()).max(cx.now + Duration::from_picos(1));
         let (qps, first_id) = (&mut self.qps[..], self.first_id);
-        let mut qp = qps[id.index_from(first_id)].as_deref_mut().expect("the QP is open");
-        let (link, waiting, is_undisputed) = tx_port.round_robin(qp.attrs.priority);
-        let until = if is_undisputed { until.min(self.pacing_timers.next_time()) } else { cx.now };
-        let (priority, mut packets) = (qp.attrs.priority, 0);
-        loop {
+        let (link, waiting) = tx_port.round_robin();
+        let (telemetry, mut packets) = (cx.fabric.needs.telemetry, 0);
+        waiting.take_turns(PREFETCHED_QPS - 1, |id, coming| {
+            if cx.now >= until {
+                return false;
+            }
+            if let Some(Some(coming)) = coming.and_then(|it| qps.get(it.index_from(first_id))) {
+                coming.prefetch_burst();
+            }
+            let qp = qps[id.index_from(first_id)].as_deref_mut();
+            let Some(qp) = qp.filter(|it| it.is_in_burst(cx.now)) else { return false };
             qp.note_change(&mut self.unchecked);
             let packet = qp.continue_burst(cx);
-            link.transmit(cx.out.packet_pool.allocate(packet, cx.fabric.needs.telemetry), cx);
-            packets += 1;
+            link.send(Descriptor::new(packet, |it| cx.out.packet_pool.allocate(it, telemetry)), cx);
             cx.now = link.free_at();
-            if cx.now >= until {
-                break;
-            }
-            if let Some(&next) = waiting.get(0) {
-                if let Some(Some(coming)) =
-                    waiting.get(PREFETCHED_QPS - 1).and_then(|it| qps.get(it.index_from(first_id)))
-                {
-                    coming.prefetch_burst();
-                }
-                match qps[next.index_from(first_id)].as_deref_mut() {
-                    Some(other) if other.is_in_burst(cx.now) => qp = other,
-                    _ => break,
-                }
-                waiting.rotate(id);
-                id = next;
-            } else if !qp.is_in_burst(cx.now) {
-                break;
-            }
-        }
-        waiting.push(id);
-        link.backlog.insert(priority);
+            packets += 1;
+            true
+        });
         self.counters.new_payload += cx.fabric.settings.packet.payload * packets;
     }
 
@@ -479,7 +463,7 @@ impl Sender {
         // restarted.
         let Some(Some(qp)) = self.qps.get_mut(id.index_from(self.first_id)) else { return };
         let was_busy = !qp.is_idle();
-        qp.end_burst();
+        qp.drop_plan();
         qp.note_change(&mut self.unchecked);
         change(qp, tx_ports, &mut self.completion_queue, cx);
         if !qp.is_idle() {

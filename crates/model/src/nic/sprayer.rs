@@ -4,6 +4,8 @@
 //! all of them. An entropy value names a path only within one plane, so each port has a `path_selector`
 //! and a range of values of its own. Each packet takes the port on which it can start first.
 
+use std::hint::select_unpredictable;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -114,7 +116,7 @@ impl Sprayer {
         };
         for index in 0..sprayer.ports.len() {
             let port = sprayer.ports[index].port;
-            sprayer.ports[index].slack = sprayer.work_out_slack(port, cx.fabric.full_frame(), cx);
+            sprayer.ports[index].slack = sprayer.slack(port, cx.fabric.full_frame(), cx);
         }
         Some(sprayer)
     }
@@ -140,19 +142,10 @@ impl Sprayer {
     }
 
     /// Returns how much longer a `frame` takes on `port` than at the rate of all the QP's ports together.
-    #[inline(always)]
     pub fn slack(&self, port: PortId, frame: Bytes, cx: &Context<'_>) -> Duration {
-        match &self.ports[self.index_of(port)] {
-            own if own.port == port && frame == cx.fabric.full_frame() => own.slack,
-            _ => self.work_out_slack(port, frame, cx),
-        }
-    }
-
-    #[cold]
-    fn work_out_slack(&self, port: PortId, frame: Bytes, cx: &Context<'_>) -> Duration {
         let time_at = |rate: Rate| cx.fabric.settings.packet.time_on_link(frame, rate.byte_time());
         let own = cx.fabric.topology.ports(cx.node)[port.index()].cable.rate;
-        time_at(own).saturating_sub(time_at(self.line_rate(cx).unwrap_or(own)))
+        self.line_rate(cx).map_or(Duration::ZERO, |all| time_at(own).saturating_sub(time_at(all)))
     }
 
     /// Returns the rate of all the QP's ports together, if it has several.
@@ -167,7 +160,6 @@ impl Sprayer {
     ///
     /// Among ports that are free, one goes first that has an entropy value to reuse. Such a value has
     /// come back unmarked, so a congested plane loses its share, just as a congested path does.
-    #[inline(always)]
     pub fn choose_port(
         &self,
         (dst, priority): (NodeId, Priority),
@@ -180,20 +172,6 @@ impl Sprayer {
         // A receiver that grants credit paces the links that a QP has lately used, so those must be all.
         let follows_acks = cx.fabric.needs.granting.is_none();
         let choice = Choice { dst, priority, earliest, patience, follows_acks, now: cx.now };
-        let is_well = |it: &TxPort| it.link.is_usable() & !it.has_silences();
-        if let ([a, b], [port_a, port_b]) = (&self.ports[..], tx_ports)
-            && is_well(port_a) & is_well(port_b)
-            && (a.port, b.port) == (PortId(0), PortId(1))
-        {
-            // The port that is first in turn wins a tie.
-            let is_second = choice.wait(b, port_b) < choice.wait(a, port_a) + u128::from(self.next);
-            return PortId(is_second.into());
-        }
-        self.choose_among_any(&choice, tx_ports)
-    }
-
-    #[inline(never)]
-    fn choose_among_any(&self, choice: &Choice, tx_ports: &[TxPort]) -> PortId {
         let (later, first) = self.ports.split_at(self.next.into());
         let wait = |it: &SprayedPort| choice.wait(it, &tx_ports[it.port.index()]);
         let in_turn = first.iter().chain(later);
@@ -204,15 +182,45 @@ impl Sprayer {
         best.expect("a QP has a port").port
     }
 
-    /// Returns the entropy value of a packet that leaves by `port`, if the QP's values begin at `first`.
+    /// Does as [`Self::choose_port`] for a QP without credit, if its host has two ports and all is well with both.
+    /// Which is better cannot be predicted, so that is found without a branch.
     #[inline(always)]
-    pub fn next_entropy(&mut self, port: PortId, first: u16, cx: &Context<'_>) -> u16 {
+    pub fn choose_of_two(
+        &self,
+        priority: Priority,
+        ready_at: Time,
+        tx_ports: &[TxPort],
+        now: Time,
+    ) -> Option<PortId> {
+        let ([a, b], [port_a, port_b]) = (&self.ports[..], tx_ports) else { return None };
+        let earliest = select_unpredictable(ready_at == Time::NEVER, now, ready_at.max(now));
+        if !port_a.is_well_for(priority)
+            || !port_b.is_well_for(priority)
+            || earliest.elapsed() > Duration::MAX_INPUT
+        {
+            return None;
+        }
+        debug_assert_eq!((a.port, b.port), (PortId(0), PortId(1)));
+        let wait = |sprayed: &SprayedPort, tx_port: &TxPort| {
+            let queued = sprayed.turn.as_picos() * tx_port.usual_qps().len() as u64;
+            let start = tx_port.link.free_at().max(now).elapsed().as_picos() + queued;
+            start.max(earliest.elapsed().as_picos()) * 2
+                + u64::from(!sprayed.selector.has_value_to_reuse())
+        };
+        // The port that is first in turn wins a tie.
+        Some(PortId((wait(b, port_b) < wait(a, port_a) + u64::from(self.next)).into()))
+    }
+
+    /// Notes that a packet leaves by `port`. Returns its entropy value, if the QP's values begin at `first`, and
+    /// its [`Self::slack`] if it is full.
+    #[inline(always)]
+    pub fn on_sent(&mut self, port: PortId, first: u16, cx: &Context<'_>) -> (u16, Duration) {
         let index = self.index_of(port);
-        self.next = if index + 1 < self.ports.len() { index as u16 + 1 } else { 0 };
+        self.next = select_unpredictable(index + 1 < self.ports.len(), index as u16 + 1, 0);
         let offset = (index as u32).wrapping_mul(cx.fabric.settings.nic.entropy_values);
         let sprayed = &mut self.ports[index];
         sprayed.used_at = cx.now;
-        sprayed.selector.next_entropy(first.wrapping_add(offset as u16), cx)
+        (sprayed.selector.next_entropy(first.wrapping_add(offset as u16), cx), sprayed.slack)
     }
 
     /// Returns the selector that must hear of a reply which has arrived on `port`. A reply stays in the

@@ -87,25 +87,36 @@ impl Transmitter<'_> {
         while let tx_port = &mut self.tx_ports[port]
             && tx_port.link.is_idle(cx.now)
         {
-            let next = if tx_port.has_only_packets() {
-                tx_port.dequeue(cx)
-            } else if tx_port.link.send_control_frame(self.pfc_timers, cx) {
-                cold_path();
-                *self.next_slow_path_timer =
-                    self.pfc_timers.next_time().min(*self.next_slow_path_timer);
-                continue;
-            } else {
-                tx_port.dequeue_bypassing()
-            };
-            match next {
-                Some(NextToSend::Reply(reply)) => tx_port.send_reply(reply, cx),
-                Some(NextToSend::QueuePair(id)) => {
-                    self.sender.send_from(id, (self.tx_ports, port), until, cx);
+            if tx_port.has_only_usual() {
+                if tx_port.send_usual_reply(cx) {
+                    return;
                 }
-                None => return,
+                self.sender.send_from_usual_queue((self.tx_ports, port), until, cx);
+            } else if tx_port.has_work() {
+                cold_path();
+                let Self { tx_ports, sender, pfc_timers, next_slow_path_timer } = self;
+                Transmitter { tx_ports, sender, pfc_timers, next_slow_path_timer }
+                    .start_any_frame(port, cx);
+            } else {
+                return;
             }
         }
         let tx_port = &mut self.tx_ports[port];
         tx_port.link.set_wake_if(tx_port.has_work());
+    }
+
+    /// Gives the turn to whatever is next at the idle port at this index, which has work.
+    #[inline(never)]
+    fn start_any_frame(self, port: usize, cx: &mut Context<'_>) {
+        let tx_port = &mut self.tx_ports[port];
+        if tx_port.link.send_control_frame(self.pfc_timers, cx) {
+            *self.next_slow_path_timer =
+                self.pfc_timers.next_time().min(*self.next_slow_path_timer);
+            return;
+        }
+        match tx_port.dequeue(cx).expect("the port has work") {
+            NextToSend::Reply(reply) => tx_port.send_reply(reply, cx),
+            NextToSend::QueuePair(id) => self.sender.send_from(id, self.tx_ports, cx),
+        }
     }
 }

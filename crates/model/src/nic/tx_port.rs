@@ -4,7 +4,7 @@
 //! turns. Urgent packets, and the QPs that make them, go before all priorities.
 
 use std::collections::VecDeque;
-use std::hint::cold_path;
+use std::hint::{cold_path, select_unpredictable};
 
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +12,7 @@ use super::qp::QpAttrs;
 use super::ring::Ring;
 use super::silences::Silences;
 use crate::context::Context;
+use crate::descriptor::{Class, Descriptor};
 use crate::ids::{NodeId, Priority, PrioritySet, QpId};
 use crate::packet::{Kind, Packet};
 use crate::port::Port;
@@ -26,7 +27,7 @@ pub(super) struct TxPort {
     pub link: Port,
     /// The queue of `usual_priority`.
     usual: TxQueue,
-    /// The priority of the QP that was opened last.
+    /// The priority of the last QP that had the port to itself.
     usual_priority: Priority,
     has_silences: bool,
     /// The packets of `usual_priority` that have arrived out of order, and that the link has yet to count.
@@ -43,7 +44,7 @@ struct ColdState {
     silences: Silences,
     /// The ACKs and NAKs that go before all other packets and ignore PFC. It is empty unless
     /// `nic.acks_ignore_pause` is set.
-    unpausable_acks: VecDeque<Box<Packet>>,
+    unpausable_acks: VecDeque<Descriptor>,
     /// The urgent QPs that may send, in round-robin order.
     urgent_qps: VecDeque<QpId>,
     /// How many CNPs, credit requests and grants the port has sent.
@@ -54,7 +55,7 @@ struct ColdState {
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 struct TxQueue {
     /// Packets that are already made: ACKs, NAKs, CNPs, credit requests, grants and probes.
-    replies: Ring<Option<Box<Packet>>>,
+    replies: Ring<Option<Descriptor>>,
     /// The QPs that may send, in round-robin order. A QP makes its packet only when its turn comes.
     qps: Ring<QpId>,
 }
@@ -68,7 +69,7 @@ impl TxQueue {
 
 /// What a port should send next: a packet that is already made, or the next packet of a QP.
 pub(super) enum NextToSend {
-    Reply(Box<Packet>),
+    Reply(Descriptor),
     QueuePair(QpId),
 }
 
@@ -105,7 +106,7 @@ impl TxPort {
     }
 
     /// Makes `priority` the one whose queue is at hand. This affects only speed.
-    pub fn make_usual(&mut self, priority: Priority) {
+    fn make_usual(&mut self, priority: Priority) {
         if priority != self.usual_priority {
             self.report_out_of_order();
             let queues = &mut self.cold.queues;
@@ -122,12 +123,6 @@ impl TxPort {
         if expects_replies {
             self.usual.replies.prefetch();
         }
-    }
-
-    /// Returns the reply that is first in the usual queue.
-    #[inline(always)]
-    pub fn first_reply(&self) -> Option<&Packet> {
-        self.usual.replies.get(0)?.as_deref()
     }
 
     /// Returns the QPs that wait in the usual queue.
@@ -147,9 +142,9 @@ impl TxPort {
         }
         if cx.fabric.settings.nic.acks_ignore_pause && !reply.kind.is_control() {
             self.link.has_used_bypass = true;
-            return self.cold.unpausable_acks.push_back(reply);
+            return self.cold.unpausable_acks.push_back(reply.into());
         }
-        self.enqueue_packet(reply);
+        self.enqueue_packet(reply.into());
     }
 
     /// Queues a probe, or discards it if its priority is blocked, since the next RTO will bring
@@ -158,16 +153,31 @@ impl TxPort {
         if self.link.sends_urgently(&probe) {
             self.link.send_urgent(probe);
         } else if !self.link.is_blocked(probe.priority) {
-            self.enqueue_packet(probe);
+            self.enqueue_packet(probe.into());
         }
     }
 
-    /// Queues a packet at its priority. The port must be usable.
     #[inline(always)]
-    pub fn enqueue_packet(&mut self, packet: Box<Packet>) {
-        let (link, queue) = self.link_and_queue(packet.priority);
-        link.backlog.insert(packet.priority);
+    fn enqueue_packet(&mut self, packet: Descriptor) {
+        let priority = packet.header.priority();
+        let (link, queue) = self.link_and_queue(priority);
+        link.backlog.insert(priority);
         queue.replies.push(Some(packet));
+    }
+
+    /// Sends an ordinary `ack` if the port is idle, and otherwise queues it and sets the port's wake. The port must
+    /// be usable, and must not [need scheduling](Self::needs_scheduling).
+    #[inline(always)]
+    pub fn answer(&mut self, ack: Descriptor, cx: &mut Context<'_>) {
+        debug_assert!(!self.needs_scheduling());
+        let is_blocked = self.link.is_blocked(ack.header.priority());
+        if self.link.is_idle(cx.now) && !is_blocked {
+            self.link.choose_unopposed();
+            self.link.send(ack, cx);
+        } else {
+            self.enqueue_packet(ack);
+            self.link.set_wake_if(!is_blocked);
+        }
     }
 
     #[inline(always)]
@@ -212,17 +222,17 @@ impl TxPort {
     }
 
     #[inline(always)]
-    pub fn send_reply(&mut self, reply: Box<Packet>, cx: &mut Context<'_>) {
-        if reply.kind.is_control() {
-            self.count_control_packet(&reply);
+    pub fn send_reply(&mut self, reply: Descriptor, cx: &mut Context<'_>) {
+        if !reply.header.counts_as_transmission() {
+            self.count_control_packet(reply.header.priority(), reply.kind);
         }
-        self.link.transmit(reply, cx);
+        self.link.send(reply, cx);
     }
 
     #[cold]
-    fn count_control_packet(&mut self, packet: &Packet) {
+    fn count_control_packet(&mut self, priority: Priority, kind: Kind) {
         self.cold.control_sent += 1;
-        self.link.counters(packet.priority).cnps_sent += u64::from(packet.kind == Kind::Cnp);
+        self.link.counters(priority).cnps_sent += u64::from(kind == Kind::Cnp);
     }
 
     /// Counts a packet that has arrived beyond a gap.
@@ -259,6 +269,14 @@ impl TxPort {
         self.has_silences
     }
 
+    /// Returns whether the port is plain for `priority`, has its queue at hand, and has no silences.
+    #[inline(always)]
+    pub fn is_well_for(&self, priority: Priority) -> bool {
+        self.link.is_plain_for(Class::ordinary(priority))
+            && self.usual_priority == priority
+            && !self.has_silences
+    }
+
     /// See [`Silences::silent_for`].
     pub fn silent_for(&self, dst: NodeId, patience: Duration, now: Time) -> Duration {
         self.cold.silences.silent_for(dst, patience, now)
@@ -290,7 +308,7 @@ impl TxPort {
 
     /// Returns whether nothing waits that goes before all priorities.
     #[inline(always)]
-    pub fn has_only_packets(&self) -> bool {
+    fn has_only_packets(&self) -> bool {
         !self.link.has_control_frames() && !self.has_bypassing_work()
     }
 
@@ -320,47 +338,61 @@ impl TxPort {
         let mut queues = std::mem::take(&mut self.cold.queues);
         queues[self.usual_priority.index()] = std::mem::take(&mut self.usual);
         let queued = queues.iter_mut().flat_map(|queue| queue.replies.drain().flatten());
-        self.cold.unpausable_acks.drain(..).chain(queued).map(|it| *it).collect()
+        self.cold.unpausable_acks.drain(..).chain(queued).map(|it| *it.open()).collect()
     }
 
-    /// Returns the link and the queue of the QPs of `priority`, for a QP that has just left that queue and
-    /// will join it again. Also returns whether nothing else is waiting.
+    /// Returns whether the usual priority may send, and nothing else is waiting. The port then has nothing to choose.
     #[inline(always)]
-    pub fn round_robin(&mut self, priority: Priority) -> (&mut Port, &mut Ring<QpId>, bool) {
-        let has_only_packets = self.has_only_packets();
-        let (link, queue) = self.link_and_queue(priority);
-        let others = link.backlog.without(PrioritySet::only(priority));
-        (link, &mut queue.qps, has_only_packets && others.is_empty() && queue.replies.is_empty())
+    pub fn has_only_usual(&self) -> bool {
+        let (link, usual) = (&self.link, PrioritySet::only(self.usual_priority));
+        link.backlog == usual && !link.is_blocked(self.usual_priority) && self.has_only_packets()
     }
 
-    /// Removes and returns what goes before all priorities, if anything does.
-    #[cold]
-    pub fn dequeue_bypassing(&mut self) -> Option<NextToSend> {
-        if self.has_urgent_qp() {
-            self.cold.urgent_qps.pop_front().map(NextToSend::QueuePair)
-        } else if self.has_unpausable_ack() {
-            self.cold.unpausable_acks.pop_front().map(NextToSend::Reply)
-        } else {
-            None
-        }
-    }
-
-    /// Removes and returns what should be sent next, or `None` if every priority is empty or
-    /// paused. The port must [have only packets](Self::has_only_packets).
+    /// Sends the first reply of a port that [has only its usual priority](Self::has_only_usual) and is idle, and sets
+    /// the wake if more is waiting. Returns whether there was a reply.
     #[inline(always)]
+    pub fn send_usual_reply(&mut self, cx: &mut Context<'_>) -> bool {
+        self.link.choose_unopposed();
+        let Some(Some(reply)) = self.usual.replies.pop() else { return false };
+        self.send_reply(reply, cx);
+        self.link.set_sole_backlog(self.usual_priority, !self.usual.is_empty());
+        true
+    }
+
+    /// Removes the first QP, after [`Self::send_usual_reply`] has found no reply.
+    #[inline(always)]
+    pub fn dequeue_usual_qp(&mut self) {
+        self.usual.qps.pop();
+        let is_last = self.usual.qps.is_empty();
+        self.link.backlog = select_unpredictable(is_last, PrioritySet::EMPTY, self.link.backlog);
+    }
+
+    /// Returns the link, and the QPs that wait in the usual queue.
+    #[inline(always)]
+    pub fn round_robin(&mut self) -> (&mut Port, &mut Ring<QpId>) {
+        (&mut self.link, &mut self.usual.qps)
+    }
+
+    /// Removes and returns what should be sent next, or `None` if every priority is empty or paused. No control
+    /// frame may be waiting.
     pub fn dequeue(&mut self, cx: &Context<'_>) -> Option<NextToSend> {
-        if !self.link.has_work() {
-            return None;
+        if self.has_bypassing_work() {
+            return match self.has_urgent_qp() {
+                true => self.cold.urgent_qps.pop_front().map(NextToSend::QueuePair),
+                false => self.cold.unpausable_acks.pop_front().map(NextToSend::Reply),
+            };
         }
         let priority = self.link.choose(cx)?;
+        if !self.link.backlog.has_several() && self.queue(priority).replies.is_empty() {
+            self.make_usual(priority);
+        }
         let (link, queue) = self.link_and_queue(priority);
-        let next = match queue.replies.pop() {
-            Some(reply) => reply.map(NextToSend::Reply),
-            None => queue.qps.pop().map(NextToSend::QueuePair),
-        };
-        let left = link.backlog.without(PrioritySet::only(priority));
-        link.backlog = std::hint::select_unpredictable(queue.is_empty(), left, link.backlog);
-        Some(next.expect("a priority with a backlog has something to send"))
+        let reply = queue.replies.pop().flatten().map(NextToSend::Reply);
+        let next = reply.or_else(|| queue.qps.pop().map(NextToSend::QueuePair));
+        if queue.is_empty() {
+            link.backlog.remove(priority);
+        }
+        next
     }
 }
 

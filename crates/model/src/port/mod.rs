@@ -313,6 +313,12 @@ impl Port {
         self.is_wake_set &= self.free_at > now;
     }
 
+    /// Does as [`Self::choose`], when the device knows that only one priority has a packet that may be sent.
+    #[inline(always)]
+    pub fn choose_unopposed(&mut self) {
+        self.is_contended = false;
+    }
+
     /// Chooses the priority that sends next. Urgent priorities go first, then strict ones, and the
     /// rest share the link by weight. Trimmed packets are strict only within their shaper's limit.
     #[inline(always)]

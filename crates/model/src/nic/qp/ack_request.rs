@@ -41,8 +41,8 @@ impl QueuePair {
     #[inline(always)]
     pub(super) fn is_ack_deferred(&self, in_flight: Bytes, fabric: &Fabric) -> bool {
         fabric.ack_interval > 1
-            && self.ack_requests.requested_up_to <= self.send_queue.snd_una()
-            && in_flight < ack_interval(fabric)
+            && (self.ack_requests.requested_up_to <= self.send_queue.snd_una())
+                & (in_flight < ack_interval(fabric))
     }
 
     /// Returns how many more bytes may be sent under go-back-N while [`Self::is_ack_deferred`].
@@ -62,22 +62,16 @@ impl QueuePair {
         self.send_queue.awaits_ack() && !self.is_ack_deferred(self.in_flight::<true>(), fabric)
     }
 
-    /// Decides whether the packet that takes `span` bytes from `offset` sets AckReq. It `is_urgent`
-    /// if it ends a message or is a retransmission. The send queue and the rate limiter must already
-    /// have counted that packet.
+    /// Decides whether the packet that takes `span` bytes from `offset` sets AckReq, if receivers coalesce ACKs. It
+    /// `is_urgent` if it ends a message, is a retransmission, or is the last that the QP's window or credit allows.
+    /// The rate limiter must already have counted that packet.
     #[inline(always)]
-    pub(super) fn should_request_ack<const OPTIONS: bool>(
+    pub(super) fn should_request_ack(
         &mut self,
-        offset: Bytes,
-        span: Bytes,
+        (offset, span): (Bytes, Bytes),
         is_urgent: bool,
         cx: &Context<'_>,
     ) -> bool {
-        if cx.fabric.ack_interval <= 1 {
-            return true;
-        }
-        let must_stop = self.rate_limiter.is_window_full(self.in_flight::<OPTIONS>())
-            || if OPTIONS { self.lacks_credit() } else { self.is_beyond_granted_offset() };
         let is_overdue = cx.now >= self.ack_overdue_at(cx.fabric);
         let requests = &mut self.ack_requests;
 
@@ -92,7 +86,7 @@ impl QueuePair {
 
         // The first packet asks so that the scheme has a sample of the round trip early.
         let is_first = offset == Bytes::ZERO;
-        let asks = is_first || is_urgent || must_stop || must_slide_window || is_overdue;
+        let asks = is_first || is_urgent || must_slide_window || is_overdue;
         if asks {
             requests.requested_up_to = requests.requested_up_to.max(end);
             requests.requested_at = cx.now;

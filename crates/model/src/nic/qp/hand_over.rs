@@ -62,7 +62,7 @@ impl QueuePair {
                 && !tx_port.link.is_blocked(self.attrs.priority)
             {
                 self.attrs.port = port;
-                let packet = self.send::<true>(tx_port, counters, cx);
+                let packet = self.send(tx_port, counters, cx);
                 // Like a probe, the packet is made already and travels as data.
                 tx_port.add_probe(packet);
             }

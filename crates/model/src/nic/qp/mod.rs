@@ -6,7 +6,7 @@
 //! `credit`, and that of trimmed packets is in `trim`. The choice of a port for each packet is in
 //! `spraying`. A work request that only waits is kept from failing by `keepalive`.
 //! `scheduling` gives a QP its turn at a port, and `path_change` moves it to another path.
-//! Packets at line rate in the middle of a message are planned together, as a `burst`.
+//! Packets in the middle of a message take the short path in `ordinary`, or at line rate that in `burst`.
 //! The receiving end of a QP is in `nic/receiver.rs`.
 
 mod ack_request;
@@ -15,6 +15,7 @@ mod congestion_wait;
 mod credit;
 mod hand_over;
 mod keepalive;
+mod ordinary;
 mod path_change;
 mod path_search;
 mod payload;
@@ -48,7 +49,7 @@ use crate::units::{Bytes, Duration, Time};
 use crate::verbs::{Completion, WorkRequest};
 use crate::workload::{CompletionStatus, ReadyMessage};
 use ack_request::AckRequests;
-use burst::Burst;
+use burst::Plan;
 use path_search::PathSearch;
 use plane_check::PlaneCheck;
 use trim::TrimRecovery;
@@ -76,7 +77,7 @@ pub(super) struct QpAttrs {
 /// `repr(C)` keeps the order of the fields, so that a packet of a burst touches only [`BURST_LINE`]. That
 /// reaches from the end of the send queue to the start of the rate limiter.
 ///
-/// The methods for each packet have a parameter `OPTIONS`. It may be false only for a QP without
+/// The methods for each ACK have a parameter `OPTIONS`. It may be false only for a QP without
 /// [`Self::has_options`], and the code for options is then compiled out.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(C, align(64))]
@@ -126,7 +127,7 @@ pub(super) struct QueuePair {
     has_work_requests: bool,
     /// Whether every message in the send queue has been recorded as backed off.
     has_recorded_backoff: bool,
-    burst: Burst,
+    plan: Plan,
     /// When the retransmission timer and the time without progress were last restarted together, as they
     /// usually are. See [`Self::rto_started_at`] and [`Self::last_progress_at`].
     restarted_at: Time,
@@ -197,7 +198,7 @@ impl QueuePair {
                 .filter(|_| !attrs.is_urgent)
                 .map(Box::new),
             ack_requests: AckRequests::default(),
-            burst: Burst::default(),
+            plan: Plan::default(),
             sprayer,
             plane_check: PlaneCheck::new(attrs, cx).map(Box::new),
             restarted_at: Time::ZERO,
@@ -302,6 +303,11 @@ impl QueuePair {
         self.send_queue.oldest().map(prefetch);
     }
 
+    /// Forgets what has been planned, before a change that [`Self::schedule`] may not follow.
+    pub fn drop_plan(&mut self) {
+        self.plan = Plan::default();
+    }
+
     /// Returns whether every message that was posted to this QP has ended.
     pub fn is_idle(&self) -> bool {
         self.send_queue.is_empty()
@@ -313,12 +319,12 @@ impl QueuePair {
     ///
     /// This first runs those timers if they are overdue, so it needs `&mut self`.
     #[inline(always)]
-    pub fn next_send_time<const OPTIONS: bool>(&mut self, cx: &Context<'_>) -> (Time, Time) {
+    pub fn next_send_time(&mut self, cx: &Context<'_>) -> (Time, Time) {
         let mut has_work = self.send_queue.has_unsent() && !self.is_beyond_granted_offset();
-        let mut in_flight = self.send_queue.in_flight();
+        let mut in_flight = self.in_flight::<true>();
         let mut deadline = Time::NEVER;
-        let is_ack_deferred = OPTIONS && self.is_ack_deferred(self.in_flight::<true>(), cx.fabric);
-        if OPTIONS && let Some(scoreboard) = &mut self.scoreboard {
+        let is_ack_deferred = self.is_ack_deferred(in_flight, cx.fabric);
+        if let Some(scoreboard) = &mut self.scoreboard {
             scoreboard.set_ack_deferred(is_ack_deferred);
             let has_found_loss;
             (has_found_loss, deadline) = scoreboard.find_losses(cx.now, cx.fabric);
@@ -326,53 +332,52 @@ impl QueuePair {
             in_flight = scoreboard.in_flight();
             // If the receiver is holding back its ACK, only more packets can bring one.
             if self.trim_recovery.is_window_full(in_flight, cx.fabric) {
-                has_work &= scoreboard.is_ack_deferred();
+                has_work &= is_ack_deferred;
             }
             if has_found_loss {
                 self.signal_unexplained_loss(cx);
             }
         }
-        if !has_work || (OPTIONS && self.has_exhausted_its_account()) {
+        if !has_work || self.has_exhausted_its_account() {
             return (Time::NEVER, deadline);
         }
         self.rate_limiter.catch_up(cx.now, cx.fabric);
         let mut ready_at = self.rate_limiter.ready_at(in_flight);
         // A congestion window can shrink after a packet that did not ask for an ACK. No ACK would
         // then come to open the window, so one more packet may go, and that one asks.
-        if ready_at == Time::NEVER && self.is_ack_deferred(self.in_flight::<OPTIONS>(), cx.fabric) {
-            ready_at = self.rate_limiter.ready_at(Bytes::ZERO);
+        if ready_at == Time::NEVER && self.is_ack_deferred(self.in_flight::<true>(), cx.fabric) {
+            ready_at = self.rate_limiter.paced_until();
         }
         (ready_at.max(self.backoff_until), self.rate_limiter.next_tick().min(deadline))
     }
 
     /// Makes the next data packet for `tx_port`. [`Self::next_send_time`] must have allowed it.
     #[inline(always)]
-    pub fn send<const OPTIONS: bool>(
+    pub fn send(
         &mut self,
         tx_port: &TxPort,
         counters: &mut SendCounters,
         cx: &mut Context<'_>,
     ) -> Box<Packet> {
-        self.restart_timers_if_unowed::<OPTIONS>(cx);
-        let segment =
-            if OPTIONS { self.take_segment(cx) } else { self.send_queue.take_segment(cx.fabric) };
+        self.restart_timers_if_unowed(cx);
+        let segment = self.take_segment(cx);
         if segment.is_resent {
             counters.resent_packets += 1;
         } else {
             counters.new_payload += segment.payload;
         }
         let frame = segment.payload + cx.fabric.data_header;
-        if OPTIONS && let Some(sprayer) = self.sprayer.as_ref().filter(|it| it.has_several_ports())
-        {
-            let (sizes, slack) = ((frame, segment.span), sprayer.slack(self.attrs.port, frame, cx));
-            self.rate_limiter.on_sent_on_one_of_several(cx.now, sizes, slack, cx.fabric);
-        } else {
-            self.rate_limiter.on_sent(cx.now, frame, segment.span, cx.fabric);
-        }
-        let demand = if OPTIONS { self.spend_credit(segment.span, tx_port, cx.now) } else { None };
-        let is_urgent = segment.is_last || segment.is_resent;
-        let ack_request =
-            self.should_request_ack::<OPTIONS>(segment.offset, segment.span, is_urgent, cx);
+        let slack =
+            self.sprayer.as_ref().map_or(Duration::ZERO, |it| it.slack(self.attrs.port, frame, cx));
+        self.rate_limiter.on_sent_with_slack(cx.now, (frame, segment.span), slack, cx.fabric);
+        let demand = self.spend_credit(segment.span, tx_port, cx.now);
+        let ack_request = cx.fabric.ack_interval <= 1 || {
+            let is_urgent = segment.is_last
+                || segment.is_resent
+                || self.rate_limiter.is_window_full(self.in_flight::<true>())
+                || self.lacks_credit();
+            self.should_request_ack((segment.offset, segment.span), is_urgent, cx)
+        };
         let is_routine = !self.attrs.is_urgent;
         let packet =
             Packet { ack_request, is_routine, ..self.data_packet(segment.offset, frame, cx) };
@@ -381,21 +386,17 @@ impl QueuePair {
             let message_end = segment.is_last.then(|| segment.offset + segment.span);
             self.add_extension(&mut packet, message_end, demand.unwrap_or_default());
         }
-        if OPTIONS {
-            if let Some(sprayer) = &mut self.sprayer {
-                packet.entropy = sprayer.next_entropy(self.attrs.port, self.attrs.entropy, cx);
-            }
-            self.add_optional_contents(&mut packet, cx.fabric);
+        if let Some(sprayer) = &mut self.sprayer {
+            packet.entropy = sprayer.on_sent(self.attrs.port, self.attrs.entropy, cx).0;
         }
+        self.add_optional_contents(&mut packet, cx.fabric);
         packet
     }
 
     /// Restarts the QP's timers before it sends, unless they are already timing an ACK that it is owed.
     #[inline(always)]
-    fn restart_timers_if_unowed<const OPTIONS: bool>(&mut self, cx: &Context<'_>) {
-        if !self.send_queue.awaits_ack()
-            || self.is_ack_deferred(self.in_flight::<OPTIONS>(), cx.fabric)
-        {
+    fn restart_timers_if_unowed(&mut self, cx: &Context<'_>) {
+        if !self.awaits_ack(cx.fabric) {
             self.restarted_at = cx.now;
         } else if self.send_queue.in_flight() == Bytes::ZERO {
             self.rto_restarted_at = cx.now;
@@ -465,6 +466,25 @@ impl QueuePair {
         if self.may_have_ended_a_message::<true>() {
             self.complete_acked(newly_acked, cq, cx);
         }
+    }
+
+    /// Processes an ACK without an extension that has arrived on `port`. If it may have ended a message, this
+    /// returns the bytes that it has newly acknowledged, and the caller must go on with [`Self::complete_acked`].
+    /// Otherwise the caller must [resume](Self::resume) the QP.
+    #[inline(always)]
+    pub fn on_ack<const OPTIONS: bool>(
+        &mut self,
+        port: PortId,
+        ack: &Packet,
+        cx: &mut Context<'_>,
+    ) -> Option<Bytes> {
+        self.plan.end_burst();
+        let newly_acked = self.on_feedback::<OPTIONS>(Kind::Ack, port, ack, cx);
+        if self.may_have_ended_a_message::<OPTIONS>() {
+            return Some(newly_acked);
+        }
+        self.record_samples(cx);
+        None
     }
 
     /// Processes a `reply` of this `kind`, which is an ACK, a NAK or a CNP, except that it ends no message.

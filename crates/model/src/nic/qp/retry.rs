@@ -213,6 +213,7 @@ impl QueuePair {
 
     /// Tells the scheme of a loss at `snd_una`, counts the retry, and decides when it may begin.
     fn begin_retry(&mut self, cx: &Context<'_>) {
+        self.drop_plan();
         self.went_back_at = cx.now;
         self.signal_loss(cx);
         // If every retry followed at once, it could reach a full queue at the same point of that

@@ -3,6 +3,7 @@
 
 use super::QueuePair;
 use crate::context::Context;
+use crate::fabric::Fabric;
 use crate::ids::PortId;
 use crate::nic::sprayer::UnexplainedLoss;
 use crate::nic::tx_port::TxPort;
@@ -24,24 +25,27 @@ impl QueuePair {
 
     /// As [`Self::next_send_time`], but also moves the QP to the best port for its next packet. The QP
     /// must not be in the queue of a port.
-    #[inline(always)]
+    #[inline(never)]
     pub fn next_send_time_and_port(
         &mut self,
         tx_ports: &mut [TxPort],
         cx: &mut Context<'_>,
     ) -> (Time, Time) {
-        let expects_loss = self.scoreboard.as_ref().is_some_and(|it| it.expects_loss());
-        let is_at_ease = expects_loss && self.sprayer.as_ref().is_some_and(|it| it.is_at_ease());
-        let next_check = if is_at_ease { Time::NEVER } else { self.check_planes(tx_ports, cx) };
-        let (ready_at, next_tick) = self.next_send_time::<true>(cx);
+        let next_check = self.check_planes(tx_ports, cx);
+        let (ready_at, next_tick) = self.next_send_time(cx);
         self.take_best_port(ready_at, tx_ports, cx);
         (ready_at, next_tick.min(next_check))
     }
 
     /// Sends the probes that are due, and moves the QP to the best port for a packet that may not start
     /// before `ready_at`.
-    #[inline(always)]
-    fn take_best_port(&mut self, ready_at: Time, tx_ports: &mut [TxPort], cx: &mut Context<'_>) {
+    #[inline(never)]
+    pub(super) fn take_best_port(
+        &mut self,
+        ready_at: Time,
+        tx_ports: &mut [TxPort],
+        cx: &mut Context<'_>,
+    ) {
         // A tail loss probe and a repeated request for credit are signs of loss too.
         let is_asking_again =
             self.credit_requester.as_ref().is_some_and(|it| it.next_retry() <= cx.now)
@@ -63,7 +67,6 @@ impl QueuePair {
     ///
     /// A congested port can be silent too, so the QP asks with probes that no data holds up. If only
     /// some are answered, the other planes are dead.
-    #[inline(never)]
     fn check_planes(&mut self, tx_ports: &mut [TxPort], cx: &mut Context<'_>) -> Time {
         let Some(expects_loss) = self.scoreboard.as_ref().map(|it| it.expects_loss()) else {
             return Time::NEVER;
@@ -104,16 +107,27 @@ impl QueuePair {
     /// Probes all ports if a QP that expects no loss is stalled, and returns when to check again. On a
     /// lossless priority, a packet that is late has usually only been paused, and an RTO may take seconds.
     fn probe_if_stalled(&mut self, tx_ports: &mut [TxPort], cx: &mut Context<'_>) -> Time {
-        let Some(sprayer) = &self.sprayer else { return Time::NEVER };
-        let long_stall = self.base_rtt() * ROUND_TRIPS_OF_STALL;
-        // The wait doubles while the stall lasts.
-        let since = self.last_progress_at().max(sprayer.planes_probed_at);
-        let due_at = since + long_stall.max(since - self.last_progress_at());
+        let due_at = self.stalls_at();
         if cx.now < due_at {
             return due_at;
         }
         self.probe_ports(true, QpProbe::Plane, tx_ports, cx);
         self.await_probes(cx)
+    }
+
+    /// Returns what [`Self::check_planes`] would if it has nothing to do, while the sprayer is at ease.
+    #[inline(always)]
+    pub(super) fn next_stall_check(&self, fabric: &Fabric) -> Time {
+        let expects_loss = self.scoreboard.as_ref().is_none_or(|it| it.expects_loss());
+        if expects_loss || !self.awaits_ack(fabric) { Time::NEVER } else { self.stalls_at() }
+    }
+
+    /// Returns when the QP will count as stalled. The wait doubles while the stall lasts.
+    fn stalls_at(&self) -> Time {
+        let Some(sprayer) = &self.sprayer else { return Time::NEVER };
+        let long_stall = self.base_rtt() * ROUND_TRIPS_OF_STALL;
+        let since = self.last_progress_at().max(sprayer.planes_probed_at);
+        since + long_stall.max(since - self.last_progress_at())
     }
 
     /// Notes that the QP has just probed its planes, and returns when the answers are overdue.

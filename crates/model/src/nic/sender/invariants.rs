@@ -54,6 +54,7 @@ impl QueuePair {
     #[inline(always)]
     pub(super) fn note_change(&mut self, unchecked: &mut SmallVec<[QpId; 4]>) {
         if !self.is_unchecked {
+            std::hint::cold_path();
             self.is_unchecked = true;
             unchecked.push(self.attrs.id);
         }
