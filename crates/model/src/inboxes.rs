@@ -241,12 +241,12 @@ impl Inboxes {
         Ok(())
     }
 
-    /// Starts loading the place at which the next packet for an `address` will be put.
+    /// Starts loading the place at which a packet for an `address` will be put after so many `others`.
     #[inline(always)]
-    pub(crate) fn prefetch_end(&self, Address(address): Address) {
+    pub(crate) fn prefetch_end(&self, Address(address): Address, others: usize) {
         let number = self.inbox_of.get((address & NODE_MASK) as usize);
         if let Some(inbox) = number.and_then(|&it| self.all.get(it as usize)) {
-            prefetch_beyond(&inbox.entries, 0);
+            prefetch_beyond(&inbox.entries, others);
         }
     }
 

@@ -321,11 +321,11 @@ impl Arrival {
 
 impl Packet {
     /// Starts loading the INT that this reply echoes to the sender. The data has usually passed as many
-    /// switches as its reply.
+    /// switches as its reply, which arrives with this `ttl`.
     #[inline(always)]
-    pub(crate) fn prefetch_echoed_int(&self) {
+    pub(crate) fn prefetch_echoed_int(&self, ttl: u8) {
         if let Some(telemetry) = &self.telemetry {
-            let last_hop = usize::from((Self::INITIAL_TTL - 1).wrapping_sub(self.ttl));
+            let last_hop = usize::from((Self::INITIAL_TTL - 1).wrapping_sub(ttl));
             // These slots are in all the cache lines that so many hops take.
             for hop in [0, last_hop / 2, last_hop] {
                 prefetch(telemetry.slot_of(hop));

@@ -12,7 +12,7 @@ use crate::units::Bytes;
 const MAX_FREE_PACKETS: usize = 16_384;
 /// While hosts send more than they receive, the list shrinks into packets that have left the cache. So
 /// the packet this far from the top is prefetched.
-const PREFETCH_DEPTH: usize = 4;
+const PREFETCH_DEPTH: usize = 16;
 
 /// It has one list for the packets without an INT header, and one for those with. A packet without is then
 /// reused without being read.

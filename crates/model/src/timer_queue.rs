@@ -146,10 +146,13 @@ impl QpTimerQueue {
         &self.later.as_slice()[..self.later.len().min(TOP_TIMERS)]
     }
 
-    /// Prefetches the earliest timers into the CPU's cache, if there are any.
+    /// Prefetches the earliest timers into the CPU's cache.
     #[inline(always)]
     pub fn prefetch(&self) {
-        if !self.later.is_empty() {
+        if self.later.capacity() > 0 {
+            crate::prefetch_start(self.top());
+        }
+        if self.later.len() > 3 {
             crate::prefetch(self.top());
         }
     }

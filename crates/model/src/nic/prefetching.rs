@@ -9,7 +9,7 @@ use super::qp::QueuePair;
 use crate::fabric::Fabric;
 use crate::ids::QpId;
 use crate::inboxes::InboxEntry;
-use crate::packet::Kind;
+use crate::packet::{Kind, Packet};
 use crate::prefetch::{CACHE_LINE, prefetch, prefetch_lines};
 use crate::units::Time;
 
@@ -19,7 +19,7 @@ const HOT_LINES: usize = 3;
 pub(super) const PREFETCHED_QPS: usize = 16;
 /// The most QPs that are prefetched in all.
 const MAX_QPS: usize = 64;
-/// All of a QP is prefetched if its burst has no more than so many packets left.
+/// A QP is near the end of its message if it has no more than so many ordinary packets left.
 const LAST_PACKETS: i32 = 3;
 
 /// What the steps of prefetching have found out about one host's next run.
@@ -34,15 +34,32 @@ pub struct Forecast {
     /// The QPs that will be used. Most are listed only once.
     qps: [u32; MAX_QPS],
     count: usize,
+    /// So many of the first get replies.
+    answered: usize,
     /// So many of the first need all their state. The others may be in bursts.
     whole: usize,
+    /// A bit for each QP that is near the end of a message, by its place in the list.
+    finishing: u64,
+    /// The least TTL of a reply.
+    least_ttl: u8,
     /// A bit for each listed QP, by its id modulo 64.
     listed: u64,
 }
 
 impl Default for Forecast {
     fn default() -> Self {
-        Self { due: 0, replies: 0, endings: 0, qps: [0; MAX_QPS], count: 0, whole: 0, listed: 0 }
+        Self {
+            due: 0,
+            replies: 0,
+            endings: 0,
+            qps: [0; MAX_QPS],
+            count: 0,
+            answered: 0,
+            whole: 0,
+            finishing: 0,
+            least_ttl: 0,
+            listed: 0,
+        }
     }
 }
 
@@ -64,7 +81,7 @@ impl Forecast {
             replies = replies << 1 | u128::from(!entry.header().is_data());
         }
         (self.due, self.replies, self.endings) = (due, replies, 0);
-        (self.count, self.whole, self.listed) = (0, 0, 0);
+        (self.count, self.listed, self.least_ttl) = (0, 0, Packet::INITIAL_TTL);
     }
 
     /// Returns whether a packet ends a message, or answers one that does.
@@ -150,7 +167,9 @@ impl Nic {
         for_each_of(replies, inbox, |entry, index| {
             let Some(reply) = entry.packet() else { return };
             forecast.add(reply.qp);
-            reply.prefetch_echoed_int();
+            let ttl = entry.header().ttl();
+            forecast.least_ttl = forecast.least_ttl.min(ttl);
+            reply.prefetch_echoed_int(ttl);
             if reply.ends_message | reply.ext.is_some() {
                 std::hint::cold_path();
                 reply.ext.as_deref().map(prefetch);
@@ -162,7 +181,8 @@ impl Nic {
 
     /// The fourth step: the QPs that get replies, and those that will send before `until`.
     #[inline(always)]
-    pub fn prefetch_qps(&self, until: Time, forecast: &mut Forecast) {
+    pub fn prefetch_qps(&self, until: Time, forecast: &mut Forecast, fabric: &Fabric) {
+        forecast.answered = forecast.count;
         self.sender.paced_qps_before(until, |id| forecast.add(id));
         forecast.whole = forecast.count;
         for tx_port in &self.tx_ports {
@@ -174,18 +194,25 @@ impl Nic {
         if !self.sender.has_bursts {
             forecast.whole = forecast.count;
         }
-        self.for_each_qp(forecast, 0..forecast.whole, |qp| qp.prefetch_all());
+        let has_options = self.sender.has_options || forecast.has_endings();
+        let hops = fabric.needs.telemetry.then_some(Packet::INITIAL_TTL - forecast.least_ttl);
+        self.for_each_qp(forecast, 0..forecast.whole, |qp| qp.prefetch_ordinary(has_options, hops));
         self.for_each_qp(forecast, forecast.whole..forecast.count, |qp| qp.prefetch_burst());
     }
 
-    /// The fifth step: the QPs whose bursts are ending, scoreboards and sprayers, and the messages that end.
+    /// The fifth step: the QPs whose messages or bursts are ending, scoreboards and sprayers, and the messages that
+    /// end.
     #[inline(always)]
-    pub fn prefetch_parts(&self, inbox: &[InboxEntry], forecast: &Forecast, fabric: &Fabric) {
-        self.for_each_qp(forecast, forecast.whole..forecast.count, |qp| {
-            if !qp.has_burst_beyond(LAST_PACKETS, fabric) {
+    pub fn prefetch_parts(&self, inbox: &[InboxEntry], forecast: &mut Forecast, fabric: &Fabric) {
+        forecast.finishing = 0;
+        for (place, &id) in forecast.qps.iter().take(forecast.count).enumerate() {
+            let Some(qp) = self.sender.qp(QpId(id)) else { continue };
+            let is_finishing = qp.ends_plan_within(LAST_PACKETS, fabric);
+            if is_finishing || (place >= forecast.whole && !qp.has_burst()) {
                 qp.prefetch_all();
+                forecast.finishing |= u64::from(is_finishing) << place;
             }
-        });
+        }
         if self.sender.has_options {
             self.for_each_qp(forecast, 0..forecast.count, QueuePair::prefetch_options);
             self.for_each_data_packet(inbox, forecast, 0);
@@ -200,11 +227,21 @@ impl Nic {
         }
     }
 
-    /// The last step, which only selective repeat needs: the packets in scoreboards and reorder buffers.
+    /// The last step: the messages in send queues, and the packets in scoreboards and reorder buffers.
     #[inline(always)]
-    pub fn prefetch_scoreboards(&self, inbox: &[InboxEntry], forecast: &Forecast) {
+    pub fn prefetch_queues(&self, inbox: &[InboxEntry], forecast: &Forecast) {
+        let mut finishing = forecast.finishing;
+        while finishing != 0 {
+            let id = forecast.qps[finishing.trailing_zeros() as usize % MAX_QPS];
+            self.sender.qp(QpId(id)).map(QueuePair::prefetch_messages);
+            finishing &= finishing - 1;
+        }
+        if forecast.has_endings() {
+            self.sender.likely_qp().map(QueuePair::prefetch_messages);
+        }
         if self.sender.has_options {
-            self.for_each_qp(forecast, 0..forecast.count, QueuePair::prefetch_sent_packets);
+            self.for_each_qp(forecast, 0..forecast.answered, QueuePair::prefetch_oldest_packets);
+            self.for_each_qp(forecast, 0..forecast.count, QueuePair::prefetch_newest_packet);
             self.for_each_data_packet(inbox, forecast, 1);
         }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::remote_qp_map::RemoteQp;
+use super::flat_map::RemoteQp;
 use crate::context::Context;
 use crate::units::Time;
 use crate::verbs::Fragment;

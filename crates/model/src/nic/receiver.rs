@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::cnp_timer::CnpTimer;
-use super::remote_qp_map::{RemoteQp, RemoteQpMap};
+use super::flat_map::{FlatMap, RemoteQp};
 use super::reorder_buffer::ReorderBuffer;
 use super::tx_port::TxPort;
 use crate::context::Context;
@@ -24,7 +24,7 @@ const MAX_SELECTIVE_ACKS: usize = 64;
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(C)]
 pub(super) struct Receiver {
-    qps: RemoteQpMap<ReceiveState>,
+    qps: FlatMap<RemoteQp, ReceiveState>,
     /// It is boxed so that what every packet touches of the NIC fits in fewer cache lines.
     cold: Box<ColdState>,
 }
@@ -116,7 +116,7 @@ impl Receiver {
             skipped: Some(SkippedMessages::default()),
             port_cnp_timers: BTreeMap::new(),
         };
-        Self { qps: RemoteQpMap::default(), cold: Box::new(cold) }
+        Self { qps: FlatMap::default(), cold: Box::new(cold) }
     }
 
     /// Stops remembering which messages were skipped. Only [`Self::accept_failure`] needs to know.
@@ -257,7 +257,7 @@ impl Receiver {
     /// Prefetches what the delivery of a message needs.
     #[inline(always)]
     pub fn prefetch_completion(&self) {
-        crate::prefetch(&self.cold.known_failed);
+        crate::prefetch(&*self.cold);
     }
 
     /// Follows [`Self::prefetch`]. `step` 0 loads the QP's reorder buffer, and step 1 what that points to.
@@ -545,6 +545,6 @@ fn reply(kind: Kind, data: &Packet, offset: Bytes, cx: &Context<'_>) -> Packet {
 mod tests {
     #[test]
     fn the_state_of_a_qp_fills_one_cache_line_with_its_key() {
-        assert_eq!(super::RemoteQpMap::<super::ReceiveState>::SLOT_BYTES, 64);
+        assert_eq!(super::FlatMap::<super::RemoteQp, super::ReceiveState>::SLOT_BYTES, 64);
     }
 }

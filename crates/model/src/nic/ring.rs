@@ -93,7 +93,10 @@ impl<T: Default> Ring<T> {
     /// Starts loading the first slot into the CPU cache.
     #[inline(always)]
     pub fn prefetch(&self) {
-        crate::prefetch_start(self.slots.get(self.index_of(self.head)..).unwrap_or_default());
+        self.slots
+            .get(self.index_of(self.head)..)
+            .filter(|it| !it.is_empty())
+            .map(crate::prefetch_start);
     }
 
     #[cold]

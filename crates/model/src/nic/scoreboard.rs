@@ -13,7 +13,7 @@ use super::loss_detector::LossDetector;
 use crate::fabric::Fabric;
 use crate::ids::Priority;
 use crate::invariants::{CheckDepth, Checked, invariant};
-use crate::prefetch::{prefetch_beyond, prefetch_lines, prefetch_start};
+use crate::prefetch::{prefetch, prefetch_beyond, prefetch_lines};
 use crate::round_trips::UnloadedPaths;
 use crate::units::{Bytes, Duration, Time};
 
@@ -354,15 +354,21 @@ impl Scoreboard {
         prefetch_lines(self, 0..3);
     }
 
-    /// Starts loading the oldest packets, and the place for the next, into the CPU cache.
+    /// Starts loading the place for the next packets into the CPU cache.
     #[inline(always)]
-    pub fn prefetch_packets(&self) {
+    pub fn prefetch_newest(&self) {
         let (older, newer) = self.packets.as_slices();
-        prefetch_start(older);
-        prefetch_start(&older[older.len().min(3)..]);
         let newest = if newer.is_empty() { older } else { newer };
         prefetch_beyond(newest, 0);
-        prefetch_beyond(newest, 3);
+        prefetch_beyond(newest, 2);
+    }
+
+    /// Starts loading the oldest packets, which the next ACKs will need, into the CPU cache.
+    #[inline(always)]
+    pub fn prefetch_oldest(&self) {
+        for index in [0, 2, 4, 7, 9, self.first_copies_from as usize + 2] {
+            self.packets.get(index).map(|packet| prefetch(&packet.offset));
+        }
     }
 
     /// Notes that no packet is in flight.

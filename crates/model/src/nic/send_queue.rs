@@ -17,6 +17,7 @@ use crate::fabric::Fabric;
 use crate::ids::MessageId;
 use crate::invariants::{CheckDepth, Checked, invariant};
 use crate::packet::MessageTrailer;
+use crate::prefetch::{prefetch, prefetch_beyond};
 use crate::units::{Bytes, Time};
 use crate::verbs::WorkRequest;
 use crate::workload::{Message, ReadyMessage, Subscribers};
@@ -240,6 +241,20 @@ impl SendQueue {
         // The packet ends within its message, so this cannot overflow.
         self.snd_nxt.0 += span.0;
         offset
+    }
+
+    /// Starts loading the message that is being sent, and the next or its place, into the CPU cache.
+    #[inline(never)]
+    pub fn prefetch_messages(&self) {
+        let cursor = self.cursor as usize;
+        self.wqes.get(cursor).map(prefetch);
+        match (self.wqes.get(cursor + 1), self.wqes.as_slices()) {
+            (Some(next), _) => prefetch(next),
+            (None, (newest, []) | (_, newest)) if self.wqes.capacity() > 0 => {
+                prefetch_beyond(newest, 0)
+            }
+            _ => {}
+        }
     }
 
     #[inline(never)]

@@ -9,11 +9,11 @@ mod invariants;
 
 use std::num::NonZeroU64;
 
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::completion_queue::CompletionQueue;
+use super::flat_map::{FlatMap, Key};
 use super::prefetching::PREFETCHED_QPS;
 use super::qp::{QpAttrs, QueuePair, SendCounters};
 use super::ring::Ring;
@@ -70,7 +70,9 @@ pub(super) struct Sender {
     /// The QPs that have changed since the invariants were last checked.
     unchecked: SmallVec<[QpId; 4]>,
     /// The long-lived QPs for each destination, priority and channel.
-    pools: FxHashMap<(NodeId, Priority, u8), QpPool>,
+    pools: FlatMap<PoolKey, QpPool>,
+    /// The pool of the last message, and the QP whose turn is next there. They are only a hint for prefetching.
+    likely_post: (PoolKey, QpId),
     entropy_picker: EntropyPicker,
     /// The ports that lead to each destination. It is `None` if the host has only one port.
     routes: Option<Box<Routes>>,
@@ -78,10 +80,30 @@ pub(super) struct Sender {
     traced: Vec<NodeId>,
 }
 
+/// A destination, a priority and a channel.
+type PoolKey = (NodeId, Priority, u8);
+
+impl Key for PoolKey {
+    #[inline(always)]
+    fn to_word(self) -> u64 {
+        let (dst, priority, channel) = self;
+        u64::from(dst.0) << u32::BITS | u64::from(u16::from_be_bytes([priority.into(), channel]))
+    }
+
+    fn from_word(word: u64) -> Self {
+        let [priority, channel] = (word as u16).to_be_bytes();
+        (
+            NodeId((word >> u32::BITS) as u32),
+            Priority::try_from(priority).unwrap_or_default(),
+            channel,
+        )
+    }
+}
+
 /// The QPs over which the messages of one destination, priority and channel are spread in turn.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 struct QpPool {
-    qps: SmallVec<[QpId; 2]>,
+    qps: SmallVec<[QpId; 4]>,
     /// How many messages have been posted to these QPs.
     messages: u64,
     /// How many QPs the pool will have, once that has been worked out.
@@ -105,7 +127,8 @@ impl Sender {
             busy_qps: 0,
             counters: SendCounters::default(),
             unchecked: SmallVec::new(),
-            pools: FxHashMap::default(),
+            pools: FlatMap::default(),
+            likely_post: ((id, Priority::ROCE, 0), QpId(0)),
             entropy_picker: EntropyPicker::new(fabric, id),
             routes: has_choice.then(|| Box::new(Routes::of(id, &fabric.topology))),
             traced: Vec::new(),
@@ -115,9 +138,10 @@ impl Sender {
     /// Prefetches the pacing timers and the pointers to the first QPs into the CPU's cache.
     #[inline(always)]
     pub fn prefetch_tables(&self) {
-        prefetch_start(&self.qps);
-        if self.qps.len() > 1 {
-            prefetch(&self.qps[..self.qps.len().min(PREFETCHED_POINTERS)]);
+        match self.qps.len() {
+            0 => {}
+            1..=8 => prefetch_start(&self.qps),
+            count => prefetch(&self.qps[..count.min(PREFETCHED_POINTERS)]),
         }
         self.pacing_timers.prefetch();
     }
@@ -136,13 +160,15 @@ impl Sender {
         let qp = |others| self.qp(*waiting.get(others)?);
         if self.has_bursts {
             qp(PREFETCHED_QPS - 1).map(QueuePair::prefetch_burst);
-            qp(4).filter(|it| !it.has_burst_beyond(0, fabric)).map(QueuePair::prefetch_all);
+            qp(4)
+                .filter(|it| !it.has_burst() || it.ends_plan_within(0, fabric))
+                .map(QueuePair::prefetch_all);
         } else {
             qp(PREFETCHED_QPS - 1).map(QueuePair::prefetch_all);
         }
         if self.has_options {
             qp(4).map(QueuePair::prefetch_options);
-            qp(2).map(QueuePair::prefetch_sent_packets);
+            qp(2).map(QueuePair::prefetch_newest_packet);
         }
     }
 
@@ -151,11 +177,20 @@ impl Sender {
         self.qps.get(id.index_from(self.first_id))?.as_deref()
     }
 
-    /// Prefetches what the end of a message needs.
+    /// Prefetches what the end of a message needs, and the next is likely to.
     #[inline(always)]
     pub fn prefetch_completion(&self) {
-        prefetch_start(&self.completion_queue);
-        prefetch(&self.pools);
+        if self.completion_queue.capacity() > 0 {
+            prefetch_start(&self.completion_queue);
+        }
+        self.pools.prefetch(self.likely_post.0);
+        self.likely_qp().map(QueuePair::prefetch_all);
+    }
+
+    /// Returns the QP that is likely to get the next message.
+    #[inline(always)]
+    pub fn likely_qp(&self) -> Option<&QueuePair> {
+        self.qp(self.likely_post.1)
     }
 
     /// Calls `visit` with most of the first few QPs whose pacing timers expire before `until`.
@@ -391,6 +426,7 @@ impl Sender {
             qp.note_change(&mut self.unchecked);
             let packet = qp.continue_burst(cx);
             link.send(Descriptor::new(packet, |it| cx.out.packet_pool.allocate(it, telemetry)), cx);
+            link.prefetch_leafs_inbox(cx);
             cx.now = link.free_at();
             packets += 1;
             true
@@ -492,10 +528,12 @@ impl Sender {
                 }
                 ChannelKind::ClearToSend => 1,
             };
-            let pool = self.pools.entry((dst, priority, channel)).or_default();
+            let pool = self.pools.get_or_default((dst, priority, channel));
             pool.size = pool.size.or_else(|| NonZeroU64::new(size()));
             let turn = pool.messages % pool.size.expect("a pool has a QP");
             pool.messages += 1;
+            let next = pool.qps.get(turn as usize + 1).or(pool.qps.first());
+            self.likely_post = ((dst, priority, channel), next.copied().unwrap_or(id));
             match pool.qps.get(turn as usize) {
                 Some(&open) => return open,
                 None => pool.qps.push(id),
@@ -527,8 +565,8 @@ impl Sender {
             }
         };
         let id = self.open(message, channel, identity, is_urgent, cx);
-        self.pools
-            .insert(pool_key, QpPool { qps: SmallVec::from_slice(&[id]), ..QpPool::default() });
+        *self.pools.get_or_default(pool_key) =
+            QpPool { qps: SmallVec::from_slice(&[id]), ..QpPool::default() };
         id
     }
 

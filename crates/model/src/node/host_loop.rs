@@ -69,7 +69,7 @@ fn prefetch_step(
                 host.prefetch_slow_path(0);
             }
         }
-        3 => nic.prefetch_qps(end, forecast),
+        3 => nic.prefetch_qps(end, forecast, fabric),
         4 => {
             nic.prefetch_parts(inbox, forecast, fabric);
             if forecast.has_endings() || has_rare_events() {
@@ -77,7 +77,7 @@ fn prefetch_step(
             }
         }
         _ => {
-            nic.prefetch_scoreboards(inbox, forecast);
+            nic.prefetch_queues(inbox, forecast);
             if has_rare_events() {
                 host.runner.prefetch_tables();
             }

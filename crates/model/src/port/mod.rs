@@ -431,7 +431,14 @@ impl Port {
     /// Starts loading the place in the peer's inbox at which the next packet will be put.
     #[inline(always)]
     pub fn prefetch_peers_inbox(&self, cx: &Context<'_>) {
-        cx.out.inboxes.prefetch_end(self.peer);
+        cx.out.inboxes.prefetch_end(self.peer, 0);
+    }
+
+    /// Does likewise for a packet that is well ahead. A leaf's inbox is filled by one host after another, each of
+    /// which sends its packets far sooner than memory can answer.
+    #[inline(always)]
+    pub fn prefetch_leafs_inbox(&self, cx: &Context<'_>) {
+        cx.out.inboxes.prefetch_end(self.peer, 24);
     }
 
     /// Has `packet` reach the peer `at` this time.

@@ -6,7 +6,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::path_load::PathLoad;
+use super::path_load::{PathLoad, Sample};
 use super::{Ack, Needs, Path, Scheme, SendLimits, Trim, Tunable, Variables};
 use crate::hardware::Need;
 use crate::invalid::{Invalid, require_fraction, require_positive};
@@ -68,6 +68,7 @@ impl Window {
     }
 
     /// The paper's ComputeWind, for an ACK that has shown this `utilisation`.
+    #[inline(always)]
     pub fn adjust(&mut self, law: &Hpcc, path: &Path, utilisation: f64, ack: &Ack<'_>) {
         let scales = utilisation >= law.target_utilisation || self.stage >= law.max_stage;
         let factor = if scales { law.target_utilisation / utilisation } else { 1.0 };
@@ -91,7 +92,8 @@ impl Window {
 }
 
 /// Returns one hop's utilisation, as in lines 4 and 5 of the paper's MeasureInflight.
-fn utilisation(hop: &Hop, earlier: &Hop, base_rtt: Duration) -> f64 {
+#[inline(always)]
+fn utilisation(hop: &Hop, earlier: &Sample, base_rtt: Duration) -> f64 {
     let queued = hop.queued.min(earlier.queued).as_f64() / hop.rate.bytes_in(base_rtt);
     let sent = hop.sent.saturating_sub(earlier.sent).as_f64();
     queued + sent / hop.rate.bytes_in(hop.at - earlier.at)
@@ -148,7 +150,7 @@ impl Scheme for Hpcc {
             }
             return;
         }
-        let measure = |hop: &Hop, earlier: &Hop| utilisation(hop, earlier, path.base_rtt);
+        let measure = |hop: &Hop, earlier: &Sample| utilisation(hop, earlier, path.base_rtt);
         match state.utilisation.update(telemetry, path.base_rtt, measure) {
             Some(utilisation) => state.window.adjust(self, path, utilisation, ack),
             None => state.window.round_ends_at = ack.sent,

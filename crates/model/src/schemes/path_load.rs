@@ -4,22 +4,46 @@
 use serde::{Deserialize, Serialize};
 
 use crate::telemetry::{Hop, Telemetry};
-use crate::units::Duration;
+use crate::units::{Bytes, Duration, Time};
 
-/// The hops come last, so that a short path touches only the first cache lines.
+/// The samples of so many hops are kept inline. It is the most switches on a path in a three-tier Clos.
+const NEAR_HOPS: usize = 5;
+
+/// What is remembered of a [`Hop`].
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Sample {
+    pub at: Time,
+    pub sent: Bytes,
+    pub queued: Bytes,
+}
+
+impl From<&Hop> for Sample {
+    #[inline(always)]
+    fn from(&Hop { at, sent, queued, .. }: &Hop) -> Self {
+        Self { at, sent, queued }
+    }
+}
+
+/// The samples come last, so that a short path touches only the first cache lines.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(C)]
 pub(super) struct PathLoad {
     smoothed: f64,
     /// Whether the previous ACK was the first on its path.
     has_changed_path: bool,
-    previous: Telemetry,
+    /// The number of hops, and the [`Telemetry::path`], of the previous ACK.
+    hops: u8,
+    path: u32,
+    near: [Sample; NEAR_HOPS],
+    /// It takes the place of `near` if there are more hops.
+    far: Vec<Sample>,
 }
 
 impl PathLoad {
     /// Returns the initial state, which assumes that the path is exactly full.
     pub fn full() -> Self {
-        Self { smoothed: 1.0, previous: Telemetry::default(), has_changed_path: false }
+        let (near, far) = Default::default();
+        Self { smoothed: 1.0, has_changed_path: false, hops: 0, path: 0, near, far }
     }
 
     /// Returns the load, or `None` before any telemetry has been seen.
@@ -28,8 +52,9 @@ impl PathLoad {
     }
 
     /// Whether any telemetry has been seen yet.
+    #[inline(always)]
     pub fn has_previous(&self) -> bool {
-        !self.previous.hops().is_empty()
+        self.hops > 0
     }
 
     /// Starts the average from the busiest hop of one ACK, for a scheme that can `measure` a hop
@@ -40,14 +65,15 @@ impl PathLoad {
         measure: impl Fn(&Hop) -> f64,
     ) -> Option<f64> {
         self.smoothed = telemetry.hops().iter().map(measure).reduce(f64::max)?;
-        self.previous.copy_from(telemetry);
+        self.remember(telemetry);
         Some(self.smoothed)
     }
 
     /// Returns whether `telemetry` is from another path than the previous ACK's, so that their
     /// counters cannot be compared.
+    #[inline(always)]
     pub fn is_new_path(&self, telemetry: &Telemetry) -> bool {
-        self.has_previous() && telemetry.path != self.previous.path
+        self.has_previous() && telemetry.path != self.path
     }
 
     /// Starts afresh from the first ACK on a new path. Normally that ACK is only remembered, and the
@@ -62,7 +88,7 @@ impl PathLoad {
         if std::mem::replace(&mut self.has_changed_path, true) {
             return self.start_from(telemetry, measure);
         }
-        self.previous.copy_from(telemetry);
+        self.remember(telemetry);
         None
     }
 
@@ -71,22 +97,43 @@ impl PathLoad {
     ///
     /// The ACK must not be from a new path. Returns `None` if it has no earlier entries to be
     /// compared with, as the first ACK has not.
+    #[inline(always)]
     pub fn update(
         &mut self,
         telemetry: &Telemetry,
         base_rtt: Duration,
-        measure: impl Fn(&Hop, &Hop) -> f64,
+        measure: impl Fn(&Hop, &Sample) -> f64,
     ) -> Option<f64> {
         self.has_changed_path = false;
-        let busiest = (telemetry.hops().iter().zip(self.previous.hops()))
-            .filter(|(hop, earlier)| hop.at > earlier.at)
-            .map(|(hop, earlier)| (measure(hop, earlier), hop.at - earlier.at))
-            .reduce(|busiest, next| if next.0 > busiest.0 { next } else { busiest });
-        self.previous.copy_from(telemetry);
+        let mut busiest: Option<(f64, Duration)> = None;
+        let (hops, known) = (telemetry.hops(), usize::from(self.hops));
+        let samples = self.near.get_mut(..known).unwrap_or(&mut self.far);
+        for (hop, earlier) in hops.iter().zip(samples) {
+            if hop.at > earlier.at
+                && let load = measure(hop, earlier)
+                && busiest.is_none_or(|(highest, _)| load > highest)
+            {
+                busiest = Some((load, hop.at - earlier.at));
+            }
+            *earlier = hop.into();
+        }
+        if hops.len() != known || known == 0 {
+            self.remember(telemetry);
+        }
         let (load, elapsed) = busiest?;
         let weight = elapsed.min(base_rtt).ratio(base_rtt);
         self.smoothed = (1.0 - weight) * self.smoothed + weight * load;
         Some(self.smoothed)
+    }
+
+    #[cold]
+    fn remember(&mut self, telemetry: &Telemetry) {
+        let hops = telemetry.hops();
+        (self.hops, self.path) = (hops.len() as u8, telemetry.path);
+        match self.near.get_mut(..hops.len()) {
+            Some(near) => near.iter_mut().zip(hops).for_each(|(sample, hop)| *sample = hop.into()),
+            None => self.far = hops.iter().map(Sample::from).collect(),
+        }
     }
 }
 

@@ -7,7 +7,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::path_load::PathLoad;
+use super::path_load::{PathLoad, Sample};
 use super::{Ack, Needs, Path, Scheme, SendLimits, Trim, Tunable, Variables};
 use crate::hardware::Need;
 use crate::invalid::{Invalid, require_fraction, require_positive};
@@ -62,7 +62,7 @@ impl PowerTcp {
 }
 
 /// The rate at which bytes reached a hop's queue since `earlier`, as a share of its link's rate.
-fn arrival_share(hop: &Hop, earlier: &Hop) -> f64 {
+fn arrival_share(hop: &Hop, earlier: &Sample) -> f64 {
     let arrived = (hop.sent + hop.queued).saturating_sub(earlier.sent + earlier.queued);
     arrived.as_f64() / hop.rate.bytes_in(hop.at - earlier.at)
 }

@@ -70,11 +70,16 @@ impl QueuePair {
         now < self.plan.burst_ends && self.plan.has_packets()
     }
 
-    /// Returns whether the QP has a burst of more than so many `packets`, which may have expired.
+    /// Returns whether the QP has a burst, which may have expired.
     #[inline(always)]
-    pub fn has_burst_beyond(&self, packets: i32, fabric: &Fabric) -> bool {
-        (self.plan.burst_ends > Time::ZERO)
-            & (self.plan.left > packets * fabric.full_span().0 as i32)
+    pub fn has_burst(&self) -> bool {
+        self.plan.burst_ends > Time::ZERO
+    }
+
+    /// Returns whether no more than so many `packets` are planned.
+    #[inline(always)]
+    pub fn ends_plan_within(&self, packets: i32, fabric: &Fabric) -> bool {
+        self.plan.left <= packets * fabric.full_span().0 as i32
     }
 
     /// Takes the next planned packet, of `span` bytes, from the send queue, and returns its offset.

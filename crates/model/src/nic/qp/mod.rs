@@ -283,18 +283,43 @@ impl QueuePair {
         prefetch_lines(self, 0..USUAL_LINES);
     }
 
+    /// Does as [`Self::prefetch_all`], for a QP whose packets are ordinary and meet at most so many `hops` that add INT.
+    #[inline(always)]
+    pub fn prefetch_ordinary(&self, has_options: bool, hops: Option<u8>) {
+        prefetch_lines(self, 0..1);
+        prefetch_lines(self, 2..USUAL_LINES - 1);
+        if has_options {
+            prefetch_lines(self, 1..2);
+        }
+        if hops.is_none_or(|it| it > 1) {
+            prefetch_lines(self, USUAL_LINES - 1..USUAL_LINES + 1);
+        }
+    }
+
+    /// Follows [`Self::prefetch_all`] with the message that is being sent, and the next.
+    #[inline(always)]
+    pub fn prefetch_messages(&self) {
+        self.send_queue.prefetch_messages();
+    }
+
     /// Follows [`Self::prefetch_all`] with the QP's scoreboard and sprayer.
     #[inline(always)]
     pub fn prefetch_options(&self) {
         self.scoreboard.as_deref().map(Scoreboard::prefetch);
         self.sprayer.as_deref().map(prefetch);
-        prefetch(&self.rto_restarted_at);
     }
 
-    /// Follows [`Self::prefetch_options`] with the packets in the scoreboard.
+    /// Follows [`Self::prefetch_options`] with the place for the next packet in the scoreboard.
     #[inline(always)]
-    pub fn prefetch_sent_packets(&self) {
-        self.scoreboard.as_deref().map(Scoreboard::prefetch_packets);
+    pub fn prefetch_newest_packet(&self) {
+        self.scoreboard.as_deref().map(Scoreboard::prefetch_newest);
+    }
+
+    /// Follows [`Self::prefetch_options`] with the packets that an ACK will cover.
+    #[inline(always)]
+    pub fn prefetch_oldest_packets(&self) {
+        self.scoreboard.as_deref().map(Scoreboard::prefetch_oldest);
+        prefetch(&self.rto_restarted_at);
     }
 
     /// Starts loading what the end of the oldest message needs into the CPU cache.
@@ -610,7 +635,9 @@ impl QueuePair {
     #[inline]
     pub fn check_invariants(&self, depth: CheckDepth) -> Checked {
         self.send_queue.check_invariants(depth)?;
-        if let Some(sprayer) = &self.sprayer {
+        if depth == CheckDepth::Full
+            && let Some(sprayer) = &self.sprayer
+        {
             sprayer.check_invariants()?;
         }
         if let Some(account) = self.credit_account() {

@@ -19,7 +19,7 @@ impl Sender {
         let QpState { id, dst, priority, channel, .. } = state;
         let mut identity = QpIdentity::Message(MessageId(0));
         if cx.fabric.qps_between(cx.node, dst) != QpCount::PerMessage {
-            let pool = self.pools.entry((dst, priority, channel)).or_default();
+            let pool = self.pools.get_or_default((dst, priority, channel));
             identity = QpIdentity::Pool { turn: pool.qps.len() as u64, priority, channel };
             pool.qps.push(id);
             pool.messages += state.posted;
@@ -51,7 +51,7 @@ impl Sender {
         fabric: &Fabric,
     ) -> Vec<QpState> {
         let mut channels = FxHashMap::default();
-        for (&(.., channel), pool) in &self.pools {
+        for ((.., channel), pool) in self.pools.iter() {
             channels.extend(pool.qps.iter().map(|&id| (id, channel)));
         }
         let states = self.qps.iter().flatten().map(|qp| {

@@ -1,7 +1,9 @@
-//! A hash table with an entry for each QP that sends to a host.
+//! A hash table for what a NIC looks up for each packet or message, such as the QPs that send to it.
 //!
 //! It uses open addressing, and keeps each key beside its value. A lookup therefore usually touches one
 //! cache line, whose address follows from the key alone and so can be prefetched.
+
+use std::marker::PhantomData;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -10,7 +12,24 @@ use crate::ids::{NodeId, QpId};
 /// The sending end of a QP, as its receiver knows it: the host, and the number that it gave the QP.
 pub(crate) type RemoteQp = (NodeId, QpId);
 
-/// The key of a free slot. No fabric has a node with this id.
+/// A key that fits in one word.
+pub(super) trait Key: Copy {
+    fn to_word(self) -> u64;
+    fn from_word(word: u64) -> Self;
+}
+
+impl Key for RemoteQp {
+    #[inline(always)]
+    fn to_word(self) -> u64 {
+        u64::from(self.0.0) << u32::BITS | u64::from(self.1.0)
+    }
+
+    fn from_word(word: u64) -> Self {
+        (NodeId((word >> u32::BITS) as u32), QpId(word as u32))
+    }
+}
+
+/// The key of a free slot. Every other begins with the id of a node, and no node has this one.
 const FREE: u64 = u64::MAX;
 /// 2⁶⁴ divided by the golden ratio. Multiplying by it spreads consecutive keys evenly.
 const FIBONACCI: u64 = 0x9E37_79B9_7F4A_7C15;
@@ -18,11 +37,18 @@ const FIBONACCI: u64 = 0x9E37_79B9_7F4A_7C15;
 /// collision would cost each packet of its QP a cache miss and a mispredicted branch.
 const MIN_SLOTS_FOR_COLLISIONS: usize = 64;
 
-#[derive(Debug, Clone, Default)]
-pub(super) struct RemoteQpMap<V> {
+#[derive(Debug, Clone)]
+pub(super) struct FlatMap<K, V> {
     /// At most half of these are in use.
     slots: Box<[Slot<V>]>,
     len: usize,
+    keys: PhantomData<K>,
+}
+
+impl<K, V> Default for FlatMap<K, V> {
+    fn default() -> Self {
+        Self { slots: Box::default(), len: 0, keys: PhantomData }
+    }
 }
 
 #[derive(Debug, Clone)]
@@ -32,43 +58,45 @@ struct Slot<V> {
     value: V,
 }
 
-#[inline(always)]
-fn key_of((src, qp): RemoteQp) -> u64 {
-    u64::from(src.0) << u32::BITS | u64::from(qp.0)
-}
-
-impl<V: Default> RemoteQpMap<V> {
+impl<K: Key, V: Default> FlatMap<K, V> {
     /// The memory that each slot takes.
     #[cfg(test)]
     pub const SLOT_BYTES: usize = size_of::<Slot<V>>();
 
     #[inline(always)]
-    pub fn get_or_default(&mut self, qp: RemoteQp) -> &mut V {
-        let key = key_of(qp);
-        let index = self.find(key).unwrap_or_else(|_| self.insert(key));
+    pub fn get_or_default(&mut self, key: K) -> &mut V {
+        let key = key.to_word();
+        let mut index = self.home_of(key);
+        if self.slots.get(index).is_none_or(|slot| slot.key != key) {
+            index = self.find_or_insert(key);
+        }
         &mut self.slots[index].value
     }
 
-    pub fn get(&self, &qp: &RemoteQp) -> Option<&V> {
-        Some(&self.slots[self.find(key_of(qp)).ok()?].value)
+    #[inline(never)]
+    fn find_or_insert(&mut self, key: u64) -> usize {
+        self.find(key).unwrap_or_else(|_| self.insert(key))
+    }
+
+    #[inline(always)]
+    pub fn get(&self, key: &K) -> Option<&V> {
+        Some(&self.slots[self.find(key.to_word()).ok()?].value)
     }
 
     /// Iterates over the entries, in no particular order.
-    pub fn iter(&self) -> impl Iterator<Item = (RemoteQp, &V)> {
+    pub fn iter(&self) -> impl Iterator<Item = (K, &V)> {
         let used = self.slots.iter().filter(|slot| slot.key != FREE);
-        used.map(|slot| {
-            ((NodeId((slot.key >> u32::BITS) as u32), QpId(slot.key as u32)), &slot.value)
-        })
+        used.map(|slot| (K::from_word(slot.key), &slot.value))
     }
 
     pub fn values_mut(&mut self) -> impl Iterator<Item = &mut V> {
         self.slots.iter_mut().filter(|slot| slot.key != FREE).map(|slot| &mut slot.value)
     }
 
-    /// Prefetches the slots in which `qp` is most likely to be into the CPU's cache.
+    /// Prefetches the slots in which `key` is most likely to be into the CPU's cache.
     #[inline(always)]
-    pub fn prefetch(&self, qp: RemoteQp) {
-        let home = self.home_of(key_of(qp));
+    pub fn prefetch(&self, key: K) {
+        let home = self.home_of(key.to_word());
         self.slots.get(home).map(crate::prefetch);
         if self.slots.len() >= MIN_SLOTS_FOR_COLLISIONS {
             self.slots.get(home + 1).map(crate::prefetch);
@@ -129,19 +157,19 @@ impl<V: Default> RemoteQpMap<V> {
     }
 }
 
-impl<V: Default + Serialize> Serialize for RemoteQpMap<V> {
+impl<K: Key, V: Default + Serialize> Serialize for FlatMap<K, V> {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let mut entries = Vec::from_iter(self.iter());
-        entries.sort_unstable_by_key(|&(qp, _)| qp);
+        let mut entries = Vec::from_iter(self.iter().map(|(key, value)| (key.to_word(), value)));
+        entries.sort_unstable_by_key(|&(key, _)| key);
         entries.serialize(to)
     }
 }
 
-impl<'de, V: Default + Deserialize<'de>> Deserialize<'de> for RemoteQpMap<V> {
+impl<'de, K: Key, V: Default + Deserialize<'de>> Deserialize<'de> for FlatMap<K, V> {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         let mut map = Self::default();
-        for (qp, value) in Vec::<(RemoteQp, V)>::deserialize(from)? {
-            *map.get_or_default(qp) = value;
+        for (key, value) in Vec::<(u64, V)>::deserialize(from)? {
+            *map.get_or_default(K::from_word(key)) = value;
         }
         Ok(map)
     }
@@ -158,7 +186,7 @@ mod tests {
     proptest! {
         #[test]
         fn it_holds_what_an_ordinary_map_would(keys in prop::collection::vec((0..40u32, 0..9u32), 0..400)) {
-            let (mut map, mut expected) = (RemoteQpMap::<u32>::default(), BTreeMap::new());
+            let (mut map, mut expected) = (FlatMap::<RemoteQp, u32>::default(), BTreeMap::new());
             for (src, qp) in keys {
                 let qp = (NodeId(src), QpId(qp));
                 prop_assert_eq!(map.get(&qp), expected.get(&qp));
