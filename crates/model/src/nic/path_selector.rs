@@ -25,7 +25,9 @@ const REPS_FREEZE: Duration = Duration::from_millis(10);
 const REPS_EXPLORING_PACKETS: u8 = 16;
 
 /// Chooses the entropy value of each data packet of one QP.
+// A tag of its own is quicker to test than a spare value of a field.
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[repr(u8)]
 pub(super) enum PathSelector {
     /// Uses all values in turn. `next` is the index of the next one.
     Oblivious {
@@ -109,7 +111,6 @@ impl PathSelector {
         if let Self::Reps(reps) = self {
             return reps.unused > 0;
         }
-        std::hint::cold_path();
         matches!(self, Self::Mixed(mixed) if mixed.has_value_to_reuse())
     }
 

@@ -237,7 +237,7 @@ impl Nic {
             finishing &= finishing - 1;
         }
         if forecast.has_endings() {
-            self.sender.likely_qp().map(QueuePair::prefetch_messages);
+            self.sender.prefetch_likely_posts();
         }
         if self.sender.has_options {
             self.for_each_qp(forecast, 0..forecast.answered, QueuePair::prefetch_oldest_packets);

@@ -11,6 +11,7 @@ use super::flat_map::{FlatMap, RemoteQp};
 use super::reorder_buffer::ReorderBuffer;
 use super::tx_port::TxPort;
 use crate::context::Context;
+use crate::fabric::Fabric;
 use crate::ids::{MessageId, NodeId, PortId};
 use crate::packet::{Kind, MessageTrailer, Packet, QpProbe};
 use crate::record::Event;
@@ -148,13 +149,13 @@ impl Receiver {
         }
         let state = self.qps.get_or_default((packet.src, packet.qp));
         if !state.is_next_and_alone(packet) {
-            return state.try_reordering(packet, tx_port, cx);
+            return state.try_reordering(packet, tx_port, cx.now, cx.fabric);
         }
-        state.rcv_nxt += span(packet, cx);
-        if state.defer_ack(packet, cx) {
+        state.rcv_nxt += span(packet, cx.fabric);
+        if state.defer_ack(packet, cx.now, cx.fabric) {
             return FastPath::Coalesced;
         }
-        state.acknowledge(packet, cx);
+        state.acknowledge(packet, cx.now, cx.fabric);
         FastPath::Acknowledged
     }
 
@@ -184,7 +185,8 @@ impl Receiver {
             state.reorder_buffer.take_if(|_| packet.offset == state.rcv_nxt);
         }
         let mut delivered = SmallVec::<[_; 1]>::new();
-        let is_urgent = state.place(&packet, trailer, |it, end| delivered.push((it, end)), cx);
+        let is_urgent =
+            state.place(&packet, trailer, |it, end| delivered.push((it, end)), cx.fabric);
         // A scheme must hear of each mark.
         let is_urgent = is_urgent
             || !delivered.is_empty()
@@ -207,7 +209,7 @@ impl Receiver {
             cx.record(Event::Delivered { id, src, qp, sequence });
             to_report.extend((!self.cold.known_failed.remove(&id)).then_some(trailer));
         }
-        let response = if state.answer(&mut packet, is_urgent, cx) {
+        let response = if state.answer(&mut packet, is_urgent, cx.now, cx.fabric) {
             Some(packet)
         } else {
             cx.out.packet_pool.recycle(packet);
@@ -329,20 +331,19 @@ impl ReceiveState {
         &mut self,
         packet: &mut Packet,
         tx_port: &mut TxPort,
-        cx: &Context<'_>,
+        now: Time,
+        fabric: &Fabric,
     ) -> FastPath {
         let is_out_of_order = packet.offset > self.rcv_nxt;
         let has_trailers = self.reorder_buffer.as_deref().is_some_and(ReorderBuffer::has_trailers);
-        if cx.fabric.settings.nic.recovery == Recovery::GoBackN
-            || (has_trailers && !is_out_of_order)
-        {
+        if fabric.settings.nic.recovery == Recovery::GoBackN || (has_trailers && !is_out_of_order) {
             return FastPath::Declined;
         }
         if is_out_of_order {
             tx_port.count_out_of_order(packet.priority);
         }
-        let is_urgent = self.place(packet, None, |_, _| unreachable!("no message can end"), cx);
-        if self.answer(packet, is_urgent, cx) {
+        let is_urgent = self.place(packet, None, |_, _| unreachable!("no message can end"), fabric);
+        if self.answer(packet, is_urgent, now, fabric) {
             FastPath::Acknowledged
         } else {
             FastPath::Coalesced
@@ -357,18 +358,18 @@ impl ReceiveState {
         packet: &Packet,
         trailer: Option<MessageTrailer>,
         mut complete: impl FnMut(MessageTrailer, Bytes),
-        cx: &Context<'_>,
+        fabric: &Fabric,
     ) -> bool {
         let expected = self.rcv_nxt;
         // A duplicate shows that the sender has missed an ACK.
         let mut is_urgent = packet.offset < expected;
         if packet.offset == expected {
-            self.rcv_nxt += span(packet, cx);
+            self.rcv_nxt += span(packet, fabric);
             if let Some(trailer) = trailer {
                 complete(trailer, self.rcv_nxt);
             }
         } else if packet.offset > expected {
-            is_urgent = self.keep(packet, trailer, cx);
+            is_urgent = self.keep(packet, trailer, fabric);
         }
         if let Some(buffer) = &mut self.reorder_buffer {
             buffer.release(&mut self.rcv_nxt, complete);
@@ -381,18 +382,18 @@ impl ReceiveState {
     /// Turns a packet that has been [placed](Self::place) into its ACK, unless that may be left to a later
     /// packet. Returns whether it has.
     #[inline(always)]
-    fn answer(&mut self, packet: &mut Packet, is_urgent: bool, cx: &Context<'_>) -> bool {
+    fn answer(&mut self, packet: &mut Packet, is_urgent: bool, now: Time, fabric: &Fabric) -> bool {
         let early = Some(packet.offset).filter(|&offset| offset > self.rcv_nxt);
-        if !is_urgent && self.defer_ack(packet, cx) {
+        if !is_urgent && self.defer_ack(packet, now, fabric) {
             if let (Some(buffer), Some(early)) = (&mut self.reorder_buffer, early) {
                 buffer.unreported.push(early);
             }
             return false;
         }
-        self.acknowledge(packet, cx);
+        self.acknowledge(packet, now, fabric);
         if let Some(buffer) = &mut self.reorder_buffer {
             buffer.unreported.retain(|&mut at| at > self.rcv_nxt);
-            packet.report_early(early, &buffer.unreported, cx.fabric.full_span());
+            packet.report_early(early, &buffer.unreported, fabric.full_span());
             buffer.unreported.clear();
         }
         true
@@ -401,15 +402,15 @@ impl ReceiveState {
     /// Under selective repeat, keeps a packet that arrived beyond a gap, and returns whether it
     /// must be acknowledged at once.
     #[inline(always)]
-    fn keep(&mut self, packet: &Packet, trailer: Option<MessageTrailer>, cx: &Context<'_>) -> bool {
+    fn keep(&mut self, packet: &Packet, trailer: Option<MessageTrailer>, fabric: &Fabric) -> bool {
         let buffer = self.reorder_buffer.get_or_insert_default();
-        let end = packet.offset + span(packet, cx);
+        let end = packet.offset + span(packet, fabric);
         let is_duplicate = !buffer.insert(packet.offset, end, trailer);
         if packet.ack_request {
             buffer.requested_up_to = buffer.requested_up_to.max(end);
         }
         // On a single path a gap is a loss, of which the sender should hear at once.
-        let is_loss = cx.fabric.settings.has_one_path_per_qp();
+        let is_loss = fabric.settings.has_one_path_per_qp();
         is_duplicate || is_loss || buffer.unreported.len() + 1 >= MAX_SELECTIVE_ACKS
     }
 
@@ -420,20 +421,20 @@ impl ReceiveState {
     /// RTO would expire before the next one that asks for an ACK. So an ACK is not deferred if the
     /// last one is old.
     #[inline(always)]
-    fn defer_ack(&mut self, packet: &Packet, cx: &Context<'_>) -> bool {
+    fn defer_ack(&mut self, packet: &Packet, now: Time, fabric: &Fabric) -> bool {
         let may_wait = !packet.ack_request
-            && self.unacknowledged + 1 < cx.fabric.ack_interval
-            && cx.now - self.acknowledged_at < cx.fabric.max_ack_silence;
+            && self.unacknowledged + 1 < fabric.ack_interval
+            && now - self.acknowledged_at < fabric.max_ack_silence;
         self.unacknowledged += u16::from(may_wait);
         may_wait
     }
 
     /// Turns a data packet into an ACK, which also covers the packets whose ACKs were deferred.
     #[inline(always)]
-    fn acknowledge(&mut self, packet: &mut Packet, cx: &Context<'_>) {
-        turn_into_ack(packet, self.rcv_nxt, cx);
+    fn acknowledge(&mut self, packet: &mut Packet, now: Time, fabric: &Fabric) {
+        turn_into_ack(packet, self.rcv_nxt, fabric);
         packet.coalesced = std::mem::take(&mut self.unacknowledged);
-        self.acknowledged_at = cx.now;
+        self.acknowledged_at = now;
     }
 
     /// Turns a probe into its answer. A loss probe gets an ACK if everything that was sent before
@@ -454,7 +455,7 @@ impl ReceiveState {
             let ext = probe.ext.take();
             *probe = Packet { ext, ..reply(Kind::Nak, &probe, self.rcv_nxt, cx) };
         } else {
-            turn_into_ack(&mut probe, self.rcv_nxt, cx);
+            turn_into_ack(&mut probe, self.rcv_nxt, cx.fabric);
         }
         probe
     }
@@ -490,20 +491,20 @@ fn is_of_workload(id: MessageId) -> bool {
 
 /// Returns how many bytes of its sender's send queue a data packet takes.
 #[inline(always)]
-fn span(data: &Packet, cx: &Context<'_>) -> Bytes {
+fn span(data: &Packet, fabric: &Fabric) -> Bytes {
     // Neither term can exceed 64 KiB.
-    Bytes((data.frame() - cx.fabric.data_header).0 + cx.fabric.stream_overhead().0)
+    Bytes((data.frame() - fabric.data_header).0 + fabric.stream_overhead().0)
 }
 
 /// Turns a data packet into its ACK in place, which saves an allocation. The ACK echoes the
 /// packet's ECN mark, timestamp and INT.
 #[inline(always)]
-fn turn_into_ack(packet: &mut Packet, rcv_nxt: Bytes, cx: &Context<'_>) {
+fn turn_into_ack(packet: &mut Packet, rcv_nxt: Bytes, fabric: &Fabric) {
     packet.kind = Kind::Ack;
     std::mem::swap(&mut packet.src, &mut packet.dst);
     packet.offset = rcv_nxt;
-    packet.frame_bytes = cx.fabric.ack_frame.0 as u16;
-    packet.priority = cx.fabric.settings.nic.ack_priority.unwrap_or(packet.priority);
+    packet.frame_bytes = fabric.ack_frame.0 as u16;
+    packet.priority = fabric.settings.nic.ack_priority.unwrap_or(packet.priority);
     packet.ttl = Packet::INITIAL_TTL;
     if packet.ext.is_some() {
         std::hint::cold_path();

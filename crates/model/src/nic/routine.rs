@@ -73,6 +73,9 @@ impl Nic {
             cold_path();
             stretch.leave_entries();
         }
+        if stretch.first_due().is_none() && self.next_timer() >= stretch.until {
+            return false;
+        }
         let stop = match self.tx_ports.len() {
             1 => self.run_ports::<1>(stretch, cx),
             2 => self.run_ports::<2>(stretch, cx),
@@ -109,10 +112,15 @@ impl Nic {
 }
 
 impl Stretch<'_, '_> {
+    #[inline(always)]
+    fn first_due(&self) -> Option<&InboxEntry> {
+        self.entries.first().filter(|it| it.rank(self.base) < self.end_rank)
+    }
+
     /// Ends the stretch before its first entry.
     #[inline(always)]
     pub fn leave_entries(&mut self) {
-        if let Some(first) = self.entries.first().filter(|it| it.rank(self.base) < self.end_rank) {
+        if let Some(first) = self.first_due() {
             self.until = self.until.min(first.at(self.base));
         }
         self.end_rank = 0;
@@ -158,9 +166,8 @@ impl Routine<'_> {
         cx: &mut Context<'_>,
     ) -> Option<(Time, PortId, Box<Packet>, Task)> {
         loop {
-            let base = stretch.base;
-            let entry = stretch.entries.first().filter(|it| it.rank(base) < stretch.end_rank)?;
-            let (at, id) = (entry.at(base), entry.port());
+            let entry = stretch.first_due()?;
+            let (at, id) = (entry.at(stretch.base), entry.port());
             let tx_port = &mut self.tx.tx_ports[self.index_of(id)];
             if !tx_port.link.accepts_every_arrival(at) {
                 cold_path();

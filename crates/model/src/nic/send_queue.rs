@@ -243,6 +243,12 @@ impl SendQueue {
         offset
     }
 
+    /// Starts loading the two oldest messages into the CPU cache.
+    #[inline(never)]
+    pub fn prefetch_oldest(&self) {
+        self.wqes.iter().take(2).for_each(prefetch);
+    }
+
     /// Starts loading the message that is being sent, and the next or its place, into the CPU cache.
     #[inline(never)]
     pub fn prefetch_messages(&self) {

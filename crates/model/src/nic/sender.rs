@@ -71,8 +71,9 @@ pub(super) struct Sender {
     unchecked: SmallVec<[QpId; 4]>,
     /// The long-lived QPs for each destination, priority and channel.
     pools: FlatMap<PoolKey, QpPool>,
-    /// The pool of the last message, and the QP whose turn is next there. They are only a hint for prefetching.
-    likely_post: (PoolKey, QpId),
+    /// For data and for clear-to-sends, the pool of the last message and the QP whose turn is next there. They are
+    /// only a hint for prefetching.
+    likely_posts: [(PoolKey, QpId); 2],
     entropy_picker: EntropyPicker,
     /// The ports that lead to each destination. It is `None` if the host has only one port.
     routes: Option<Box<Routes>>,
@@ -128,7 +129,7 @@ impl Sender {
             counters: SendCounters::default(),
             unchecked: SmallVec::new(),
             pools: FlatMap::default(),
-            likely_post: ((id, Priority::ROCE, 0), QpId(0)),
+            likely_posts: [((id, Priority::ROCE, 0), QpId(0)); 2],
             entropy_picker: EntropyPicker::new(fabric, id),
             routes: has_choice.then(|| Box::new(Routes::of(id, &fabric.topology))),
             traced: Vec::new(),
@@ -183,14 +184,18 @@ impl Sender {
         if self.completion_queue.capacity() > 0 {
             prefetch_start(&self.completion_queue);
         }
-        self.pools.prefetch(self.likely_post.0);
-        self.likely_qp().map(QueuePair::prefetch_all);
+        for (pool, id) in self.likely_posts {
+            self.pools.prefetch(pool);
+            self.qp(id).map(QueuePair::prefetch_all);
+        }
     }
 
-    /// Returns the QP that is likely to get the next message.
+    /// Follows [`Self::prefetch_completion`] with the places for the next messages.
     #[inline(always)]
-    pub fn likely_qp(&self) -> Option<&QueuePair> {
-        self.qp(self.likely_post.1)
+    pub fn prefetch_likely_posts(&self) {
+        for (_, id) in self.likely_posts {
+            self.qp(id).map(QueuePair::prefetch_messages);
+        }
     }
 
     /// Calls `visit` with most of the first few QPs whose pacing timers expire before `until`.
@@ -533,7 +538,8 @@ impl Sender {
             let turn = pool.messages % pool.size.expect("a pool has a QP");
             pool.messages += 1;
             let next = pool.qps.get(turn as usize + 1).or(pool.qps.first());
-            self.likely_post = ((dst, priority, channel), next.copied().unwrap_or(id));
+            self.likely_posts[usize::from(ChannelKind::of(channel) == ChannelKind::ClearToSend)] =
+                ((dst, priority, channel), next.copied().unwrap_or(id));
             match pool.qps.get(turn as usize) {
                 Some(&open) => return open,
                 None => pool.qps.push(id),

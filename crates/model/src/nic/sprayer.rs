@@ -54,6 +54,17 @@ struct SprayedPort {
     used_at: Time,
 }
 
+impl SprayedPort {
+    /// Does as [`Choice::wait`] for a port that [is well](TxPort::is_well_for), and a QP without credit.
+    #[inline(always)]
+    fn wait_if_well(&self, tx_port: &TxPort, earliest: Time, now: Time) -> u64 {
+        let queued = self.turn.as_picos() * tx_port.usual_qps().len() as u64;
+        let start = tx_port.link.free_at().max(now).elapsed().as_picos() + queued;
+        start.max(earliest.elapsed().as_picos()) * 2
+            + u64::from(!self.selector.has_value_to_reuse())
+    }
+}
+
 /// What [`Sprayer::choose_port`] judges the ports by.
 struct Choice {
     dst: NodeId,
@@ -201,14 +212,9 @@ impl Sprayer {
             return None;
         }
         debug_assert_eq!((a.port, b.port), (PortId(0), PortId(1)));
-        let wait = |sprayed: &SprayedPort, tx_port: &TxPort| {
-            let queued = sprayed.turn.as_picos() * tx_port.usual_qps().len() as u64;
-            let start = tx_port.link.free_at().max(now).elapsed().as_picos() + queued;
-            start.max(earliest.elapsed().as_picos()) * 2
-                + u64::from(!sprayed.selector.has_value_to_reuse())
-        };
+        let (a, b) = (a.wait_if_well(port_a, earliest, now), b.wait_if_well(port_b, earliest, now));
         // The port that is first in turn wins a tie.
-        Some(PortId((wait(b, port_b) < wait(a, port_a) + u64::from(self.next)).into()))
+        Some(PortId((b < a + u64::from(self.next)).into()))
     }
 
     /// Notes that a packet leaves by `port`. Returns its entropy value, if the QP's values begin at `first`, and

@@ -277,6 +277,16 @@ impl QueuePair {
         prefetch_lines(self, BURST_LINE..BURST_LINE + 1);
     }
 
+    /// Starts loading what [`Self::check_invariants`] reads into the CPU cache.
+    #[inline(always)]
+    pub fn prefetch_offsets(&self) {
+        prefetch_lines(self, 1..BURST_LINE + 1);
+    }
+
+    pub fn scoreboard(&self) -> Option<&Scoreboard> {
+        self.scoreboard.as_deref()
+    }
+
     /// Starts loading what any other packet or an ACK needs into the CPU cache.
     #[inline(always)]
     pub fn prefetch_all(&self) {
@@ -325,7 +335,7 @@ impl QueuePair {
     /// Starts loading what the end of the oldest message needs into the CPU cache.
     #[inline(always)]
     pub fn prefetch_oldest_message(&self) {
-        self.send_queue.oldest().map(prefetch);
+        self.send_queue.prefetch_oldest();
     }
 
     /// Forgets what has been planned, before a change that [`Self::schedule`] may not follow.
