@@ -54,11 +54,7 @@ pub(crate) fn slices_of(
     let began = ready.ready_at().or(ready.held_since()).unwrap_or(posting.start).min(time(cleared));
     let mut slices = Slices::one(ready.message, posting, began, time(delivered), time(acked));
     slices.count = ready.slices().into();
-    let bytes = ready.message.bytes.0.max(1);
-    let at_once = ready.window().map_or(slices.count, |it| it.0 * slices.count / bytes);
-    if ready.extra_latencies().is_none() {
-        slices.in_flight = slices.in_flight * at_once;
-    }
+    slices.in_flight = slices.in_flight * ready.slices_at_once();
     slices
 }
 

@@ -88,13 +88,13 @@ impl HandOver {
     /// Undoes [`WorkloadRunner::use_coarse_units`], as the packet engine needs. Of each unit that is under
     /// way, the slices that have arrived whole are done, and one window of the others takes its place.
     pub fn split_units(&mut self, fabric: &Fabric) {
+        self.separate_channels(fabric);
         self.undilate(fabric);
         let mut arrived = Vec::new();
         for HostState { runner, qps, clear_to_sends } in &mut self.hosts {
             runner.use_slices();
             for messages in qps.iter_mut().map(|qp| &mut qp.messages).chain([clear_to_sends]) {
-                let all = std::mem::take(messages).into_iter();
-                for under_way in all.flat_map(|it| it.separated(fabric)) {
+                for under_way in std::mem::take(messages) {
                     if under_way.message.slices() == 1 {
                         messages.push(under_way);
                     } else {
@@ -107,6 +107,16 @@ impl HandOver {
             if let Ok(index) = self.hosts.binary_search_by_key(&host, |it| it.runner.host()) {
                 let event = OutOfBandEvent::UnitEnded(outcome);
                 self.hosts[index].runner.add_event(self.now, event);
+            }
+        }
+    }
+
+    /// Turns each [joined](ReadyMessage::is_joined) message into those of its channels.
+    fn separate_channels(&mut self, fabric: &Fabric) {
+        for HostState { runner, qps, clear_to_sends } in &mut self.hosts {
+            runner.separate_channels(fabric);
+            for messages in qps.iter_mut().map(|qp| &mut qp.messages).chain([clear_to_sends]) {
+                *messages = messages.drain(..).flat_map(|it| it.separated(fabric)).collect();
             }
         }
     }

@@ -335,8 +335,11 @@ fn loads_with_coarse_units() -> Vec<Setup> {
 /// Those loads, each with whether its all-to-alls join their channels. Slices that take QPs in turn have units only then.
 fn with_and_without_joins() -> impl Iterator<Item = (Setup, bool)> {
     let in_turn = loads_with_coarse_units().swap_remove(0).set("nccl.ib_qps_per_connection", 3);
-    let with = |joins| loads_with_coarse_units().into_iter().map(move |it| (it, joins));
-    with(false).chain(with(true)).chain([(in_turn, true)])
+    loads_with_coarse_units().into_iter().flat_map(both_ways).chain([(in_turn, true)])
+}
+
+fn both_ways(setup: Setup) -> [(Setup, bool); 2] {
+    [(setup.clone(), false), (setup, true)]
 }
 
 /// Rings that are long enough to be dilated: with and without relays, stripes and halved chunks.
@@ -352,6 +355,7 @@ fn dilated_rings() -> Vec<Setup> {
     let striped = |setup: Setup| setup.set("nic.qps", 2).set("nccl.ib_split_data_on_qps", true);
     vec![
         ring(5, "simple"),
+        striped(ring(6, "simple")),
         ring(48, "ll128"),
         ring(8, "simple").set("servers.gpus", 4).set("nccl.pxn_disable", true),
         striped(ring(8, "simple").set("servers.gpus", 4)),
@@ -360,15 +364,15 @@ fn dilated_rings() -> Vec<Setup> {
 
 #[test]
 fn packet_hosts_finish_a_dilated_ring_in_real_slices_wherever_they_take_it_over() {
-    for setup in dilated_rings() {
+    for (setup, joins) in dilated_rings().into_iter().flat_map(both_ways) {
         let rows = setup.deliver().messages();
         let sizes = BTreeMap::from_iter(rows.iter().map(|it| (it.id, it.bytes)));
-        let mut whole = Network::of(&setup).coarse();
+        let mut whole = Network::of(&setup).coarse_with_joins(joins);
         whole.run(Time::NEVER);
         assert!(whole.further_slices > 0, "{setup:?}");
         for percent in [1, 2, 10, 25, 47, 48, 49, 50, 51, 52, 70, 98, 99] {
             let now = Time::ZERO + whole.now.elapsed().scaled(f64::from(percent) / 100.0);
-            let mut network = Network::of(&setup).coarse();
+            let mut network = Network::of(&setup).coarse_with_joins(joins);
             network.run(now);
             if network.outcomes.values().all(|it| it.0 != Outcome::Delivered) {
                 continue;
@@ -390,7 +394,7 @@ fn packet_hosts_finish_a_dilated_ring_in_real_slices_wherever_they_take_it_over(
 #[test]
 fn coarse_units_stand_for_all_the_messages_and_bytes_of_a_packet_run() {
     for (setup, joins) in
-        with_and_without_joins().chain(dilated_rings().into_iter().map(|it| (it, false)))
+        with_and_without_joins().chain(dilated_rings().into_iter().flat_map(both_ways))
     {
         let mut network = Network::of(&setup).coarse_with_joins(joins);
         network.run(Time::NEVER);

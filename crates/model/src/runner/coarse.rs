@@ -8,7 +8,8 @@ use super::scale_up::stops_a_gpu;
 use crate::context::Context;
 use crate::fabric::Fabric;
 use crate::ids::MessageId;
-use crate::units::Bytes;
+use crate::packet::OutOfBandEvent;
+use crate::units::{Bytes, Time};
 use crate::workload::{CompletionStatus, Granularity, Outcome, ReadyMessage, Role, launch_of};
 
 /// A coarse unit, divided at the last slice that has arrived whole.
@@ -25,8 +26,8 @@ impl WorkloadRunner {
     ///
     /// - All slices of one stripe of a send, or of a connection of an all-to-all, are one message. The
     ///   network should keep to its [`ReadyMessage::window`].
-    /// - If it `joins_channels`, all that an all-to-all sends to one peer is one message. The network must spread it over
-    ///   the QPs of its [`ReadyMessage::joined_channels`].
+    /// - If it `joins_channels`, all that an all-to-all sends to one peer is one message, and so is a step of some rings.
+    ///   The network must spread it over the QPs of its [`ReadyMessage::joined_channels`].
     /// - Several consecutive slices of a ring are one message, which must take its
     ///   [`ReadyMessage::extra_latencies`]. That needs `may_dilate_rings`, and that no fault takes any GPU out of service.
     /// - One clear-to-send may stand for several.
@@ -51,6 +52,27 @@ impl WorkloadRunner {
                 dilates_rings,
                 joins_channels,
             });
+        }
+    }
+
+    /// Makes the channels of joined rings go on separately, and separates the joined news that is on its way to this host.
+    pub(crate) fn separate_channels(&mut self, fabric: &Fabric) {
+        self.workload.visit_participants(|it| it.separate_channels());
+        let mut events = std::mem::take(&mut self.out_of_band_events);
+        while let Some((at, event)) = events.pop_first() {
+            match event {
+                // The units of a ring are about to be renumbered, each channel by itself.
+                OutOfBandEvent::UnitEnded(it @ Outcome { id, is_joined: true, status, .. })
+                    if let Some(launch) =
+                        launch_of(&fabric.loads, id.cleared_message().unwrap_or(id))
+                        && launch.ring_place(id.cleared_message().unwrap_or(id)).is_some() =>
+                {
+                    for part in launch.separate(it, Time::NEVER) {
+                        self.add_event(at, OutOfBandEvent::UnitEnded(part.outcome(status)));
+                    }
+                }
+                _ => self.out_of_band_events.add((at, event)),
+            }
         }
     }
 

@@ -151,7 +151,8 @@ impl WorkloadRunner {
                 | Role::ForRelay { .. }
                 | Role::ClearToSends { .. }
                 | Role::Joined { .. }
-                | Role::JoinedClearToSends => {}
+                | Role::JoinedStep { .. }
+                | Role::JoinedClearToSends { .. } => {}
                 Role::Held { since } => {
                     if !tally_beginning(message.id, since, cx) {
                         cx.record(Event::Held { id: message.id, since });

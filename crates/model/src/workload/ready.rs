@@ -81,8 +81,19 @@ pub(crate) enum Role {
         /// Whether a relay passes it on, which it begins to do when the first slices have arrived.
         is_for_relay: bool,
     },
-    /// The first clear-to-sends of all channels for one peer.
-    JoinedClearToSends,
+    /// A joined unit of a ring, which is `count` consecutive slices on each channel, with all their stripes.
+    JoinedStep {
+        since: Time,
+        count: u8,
+        channels: u8,
+        stripes: u8,
+        /// See [`ReadyMessage::extra_latencies`].
+        extra_latencies: f32,
+    },
+    /// The clear-to-sends of `count` consecutive slices on each channel of one peer.
+    JoinedClearToSends {
+        count: u32,
+    },
 }
 
 impl ReadyMessage {
@@ -98,25 +109,31 @@ impl ReadyMessage {
             Role::Slices { count, .. }
             | Role::ForRelay { count, .. }
             | Role::Joined { count, .. }
+            | Role::JoinedClearToSends { count }
             | Role::ClearToSends { count } => count,
+            Role::JoinedStep { count, channels, stripes, .. } => {
+                u32::from(count) * u32::from(channels) * u32::from(stripes)
+            }
             Role::Dilated { count, .. } => count.into(),
-            Role::Plain
-            | Role::Held { .. }
-            | Role::ClearToSend { .. }
-            | Role::JoinedClearToSends => 1,
+            Role::Plain | Role::Held { .. } | Role::ClearToSend { .. } => 1,
         }
     }
 
-    /// Returns whether this stands for the units or the clear-to-sends of all channels of an all-to-all's peer.
+    /// Returns whether this stands for the units or the clear-to-sends of all channels of a peer.
     #[inline]
     pub fn is_joined(&self) -> bool {
-        matches!(self.role, Role::Joined { .. } | Role::JoinedClearToSends)
+        matches!(
+            self.role,
+            Role::Joined { .. } | Role::JoinedStep { .. } | Role::JoinedClearToSends { .. }
+        )
     }
 
     /// If this is a joined unit, returns the channels over whose QPs it must be spread evenly.
     #[inline]
     pub fn joined_channels(&self) -> Option<Range<u8>> {
-        let Role::Joined { channels, .. } = self.role else { return None };
+        let (Role::Joined { channels, .. } | Role::JoinedStep { channels, .. }) = self.role else {
+            return None;
+        };
         Some(self.channel..self.channel + channels)
     }
 
@@ -130,7 +147,7 @@ impl ReadyMessage {
         let id = self.message.id;
         let launch = launch_of(loads, id.cleared_message().unwrap_or(id));
         let since = self.ready_at().unwrap_or(Time::NEVER);
-        launch.expect(ONLY_COLLECTIVES).separate(id, since, self.status)
+        launch.expect(ONLY_COLLECTIVES).separate(self.outcome(self.status), since)
     }
 
     /// Returns how much of the payload may be unacknowledged, if this is a coarse unit that is larger than
@@ -152,8 +169,22 @@ impl ReadyMessage {
     /// of its way.
     #[inline]
     pub fn extra_latencies(&self) -> Option<f32> {
-        let Role::Dilated { extra_latencies, .. } = self.role else { return None };
-        Some(extra_latencies)
+        match self.role {
+            Role::Dilated { extra_latencies, .. }
+            | Role::JoinedStep { count: 2.., extra_latencies, .. } => Some(extra_latencies),
+            _ => None,
+        }
+    }
+
+    /// Returns how many of the messages that this one stands for are in flight at a time.
+    #[inline]
+    pub fn slices_at_once(&self) -> u64 {
+        let slices = u64::from(self.slices());
+        match self.role {
+            Role::Dilated { .. } => 1,
+            Role::JoinedStep { count, .. } => slices / u64::from(count),
+            _ => self.window().map_or(slices, |it| it.0 * slices / self.message.bytes.0.max(1)),
+        }
     }
 
     /// Returns since when the sender has had the data of a coarse unit. No record says so.
@@ -163,6 +194,7 @@ impl ReadyMessage {
             Role::Slices { since, .. }
             | Role::Dilated { since, .. }
             | Role::Joined { since, .. }
+            | Role::JoinedStep { since, .. }
             | Role::ForRelay { since, .. } => Some(since).filter(|&it| it != Time::NEVER),
             _ => None,
         }

@@ -93,6 +93,13 @@ impl Participant {
         }
     }
 
+    /// See [`nccl::Progress::separate_channels`].
+    pub fn separate_channels(&mut self) {
+        if let Progress::Nccl(progress) = &mut self.progress {
+            progress.separate_channels();
+        }
+    }
+
     /// See [`nccl::Progress::undilate`].
     pub fn undilate(&mut self, now: Time, shift: impl Fn(MessageId) -> Option<u32>) {
         if let Progress::Nccl(progress) = &mut self.progress {

@@ -6,6 +6,8 @@
 //!
 //! `progress/dilated.rs` has the ranks' part, and `runner/dilated.rs` turns units back into slices.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use super::pattern::{Slicing, part};
@@ -23,7 +25,7 @@ const MAX_STRIPE: Bytes = Bytes(2 << 20);
 
 /// A dilated ring still takes at least this many steps. Its channels begin in step and drift apart, which costs
 /// about one step more than it should; see journal/280.
-const MIN_STEPS: u32 = 30;
+pub(super) const MIN_STEPS: u32 = 30;
 
 /// About this many hops of a ring are enough to know its mean latency.
 const SAMPLED_HOPS: usize = 32;
@@ -78,6 +80,14 @@ impl Dilation {
         })
     }
 
+    /// Returns the slices of a `unit`, and its [extra latencies](ReadyMessage::extra_latencies).
+    pub fn unit(&self, unit: u32) -> (Range<u32>, f32) {
+        // The last units have no later ones behind which to hide their latency.
+        let is_passed_on = unit + self.lead < self.units;
+        let extra_latencies = if is_passed_on { self.extra_latencies } else { 0.0 };
+        (self.slices_before(unit)..self.slices_before(unit + 1), extra_latencies)
+    }
+
     /// Returns how many slices come before this `unit`.
     pub fn slices_before(&self, unit: u32) -> u32 {
         let Some(later) = unit.checked_sub(self.lead) else { return unit };
@@ -97,13 +107,11 @@ impl Transport<'_> {
         status: CompletionStatus,
     ) -> impl Iterator<Item = ReadyMessage> + use<> {
         let dilation = self.schedule.dilation.expect("the ring is dilated");
-        let slices = dilation.slices_before(unit)..dilation.slices_before(unit + 1);
-        // The last units have no later ones behind which to hide their latency.
-        let is_passed_on = unit + dilation.lead < dilation.units;
+        let (slices, extra_latencies) = dilation.unit(unit);
         let role = Role::Dilated {
             since,
             count: slices.len() as u8,
-            extra_latencies: if is_passed_on { dilation.extra_latencies } else { 0.0 },
+            extra_latencies,
             is_last: unit + 1 == dilation.units,
         };
         let bytes: Bytes = slices.map(|it| self.schedule.with_flags(slicing.bytes(it))).sum();

@@ -5,7 +5,7 @@
 //! which says who sends which slices to whom. The `transport` turns a slice into messages, and `progress`
 //! decides from a rank's `connections` when it may send them. A ring inside one scale-up domain is
 //! `collapsed` instead. For an engine without packets, `units` joins the slices of a send into one message,
-//! `joined` does so for all channels of an all-to-all, and `dilation` joins the slices of a ring.
+//! `joined` does so for all channels of a peer, and `dilation` joins the slices of a ring.
 
 mod any_pattern;
 mod collapsed;
@@ -78,6 +78,8 @@ pub(super) struct Schedule {
     covered_round_trip: Option<Duration>,
     /// The same for [`joined`] units. It is `None` if this is no all-to-all that can have them.
     joined_round_trip: Option<Duration>,
+    /// Whether this is a ring that can have them.
+    has_joinable_ring: bool,
     /// How the slices of a ring are joined into coarse units, if they can be.
     dilation: Option<Dilation>,
     /// How many rounds of an all-to-all run at once.
@@ -132,6 +134,7 @@ impl Schedule {
             window: SLOTS as u32,
             covered_round_trip: None,
             joined_round_trip: None,
+            has_joinable_ring: false,
             dilation: None,
             concurrent_rounds: 1,
             stripes: stripes.clamp(1, MAX_STRIPES) as u8,
@@ -184,6 +187,8 @@ impl Schedule {
         schedule.max_slices = slices as u32;
         schedule.dilation =
             Dilation::of(ring::Ring { communicator, call, schedule: &schedule }, settings);
+        schedule.has_joinable_ring =
+            schedule.can_join_ring(communicator) && settings.nic.qps != QpCount::PerMessage;
         schedule.check_routes(call, communicator, topology)?;
         Ok(schedule)
     }

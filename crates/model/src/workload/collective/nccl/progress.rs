@@ -8,6 +8,7 @@
 
 mod dilated;
 mod joined;
+mod joined_ring;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -22,6 +23,7 @@ use crate::workload::collective::{Completion, CompletionKind, Launch, Remaining}
 use crate::workload::{CompletionStatus, Granularity, ReadyMessage, Role, SortedQueue};
 use dilated::Dilated;
 pub(in crate::workload::collective) use joined::Joined;
+use joined_ring::JoinedRing;
 
 /// A rank with no more thread groups than this prefetches them all, before it knows which an event is for.
 const MAX_PREFETCHED_GROUPS: usize = 4;
@@ -51,6 +53,8 @@ struct Shared {
     granularity: Granularity,
     /// Present while the rank counts in the units of a dilated ring.
     dilated: Option<Dilated>,
+    /// Present while one thread group of a ring stands for all.
+    joined: Option<JoinedRing>,
     rank: usize,
     /// The slices and clear-to-sends that have arrived before their stages have begun, each with
     /// the number of slices that it stands for.
@@ -96,6 +100,7 @@ impl Progress {
             status: CompletionStatus::Succeeded,
             granularity: Granularity::Slices,
             dilated: None,
+            joined: None,
             rank,
             early: Vec::new(),
         };
@@ -123,6 +128,7 @@ impl Progress {
         {
             shared.dilate(dilation, event);
         }
+        shared.join_if_possible(event);
         self.thread_groups.resize_with(shared.running as usize, ThreadGroup::default);
         for (number, group) in (0..).zip(&mut self.thread_groups) {
             shared.enter_stage(group, number, 0, event);
@@ -231,6 +237,11 @@ impl Progress {
 
     /// Once `most` messages are listed, this takes time for each connection and not for each slice.
     pub fn remaining(&self, launch: Launch<'_>, most: usize) -> Remaining {
+        if self.shared.joined.is_some() {
+            let mut separate = self.clone();
+            separate.separate_channels();
+            return separate.remaining(launch, most);
+        }
         let (transport, mut remaining) = (Transport::new(launch), Remaining::default());
         let pattern = transport.pattern();
         for number in 0..pattern.thread_groups() {
@@ -434,7 +445,11 @@ impl Shared {
         let least = if is_ample && end < state.slices { window.div_ceil(2) } else { 1 };
         if state.cleared + least <= end {
             let mut first = transport.clear_to_send(state.back, state.cleared, self.status);
-            first.role = Role::ClearToSends { count: end - state.cleared };
+            let count = end - state.cleared;
+            first.role = match self.joined {
+                Some(_) => Role::JoinedClearToSends { count },
+                None => Role::ClearToSends { count },
+            };
             ready.push(first);
             state.cleared = end;
         }
@@ -491,7 +506,17 @@ impl Shared {
                 is_last: state.posted + 1 == state.slices,
             };
         }
-        if self.dilated.is_some_and(|it| state.posted >= it.dilation.lead) {
+        let is_dilated = self.dilated.is_some_and(|it| state.posted >= it.dilation.lead);
+        if self.joined.is_some() {
+            let unit = (state.posted, is_dilated);
+            ready.push(transport.joined_ring_unit(
+                state.leg,
+                &state.slicing,
+                unit,
+                since,
+                self.status,
+            ));
+        } else if is_dilated {
             ready.extend(transport.dilated_stripes(
                 state.leg,
                 &state.slicing,

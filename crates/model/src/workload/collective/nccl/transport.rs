@@ -314,6 +314,12 @@ impl Path {
 }
 
 impl Leg {
+    /// Returns the same leg on another `channel` than 0.
+    pub fn on_channel(self, channel: u8, ids_per_channel: u64) -> Self {
+        let first_id = MessageId(self.first_id.0 + u64::from(channel) * ids_per_channel);
+        Self { first_id, channel, ..self }
+    }
+
     /// Puts a `message` with data on the channel of this leg's connection.
     pub fn data(self, message: Message, status: CompletionStatus, role: Role) -> ReadyMessage {
         let channel = ChannelKind::NcclData.channel(self.channel);

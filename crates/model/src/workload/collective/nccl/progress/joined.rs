@@ -10,7 +10,7 @@ use crate::units::Time;
 use crate::workload::collective::nccl::pattern::{ConnectionId, Pattern};
 use crate::workload::collective::nccl::transport::Transport;
 use crate::workload::collective::{Completion, CompletionKind, Launch, Remaining};
-use crate::workload::{CompletionStatus, Granularity, ReadyMessage, SortedQueue};
+use crate::workload::{CompletionStatus, Granularity, Outcome, ReadyMessage, SortedQueue};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(in crate::workload::collective) struct Joined {
@@ -70,7 +70,7 @@ impl Progress {
     }
 
     /// Handles a joined `completion` as those of all its channels.
-    #[cold]
+    #[inline(never)]
     pub(super) fn on_joined_completion(
         &mut self,
         now: Time,
@@ -78,12 +78,15 @@ impl Progress {
         launch: Launch<'_>,
         ready: &mut Vec<ReadyMessage>,
     ) {
-        let Completion { id, kind, status, .. } = completion;
+        if self.shared.joined.is_some() {
+            return self.on_completion_of_joined_ring(now, completion, launch, ready);
+        }
+        let Completion { id, kind, slices, status, is_joined } = completion;
         if launch.forward(completion, ready) {
             return;
         }
         let id = if kind == CompletionKind::Cleared { id.clear_to_send() } else { id };
-        for part in launch.separate(id, Time::NEVER, status) {
+        for part in launch.separate(Outcome { id, slices, is_joined, status }, Time::NEVER) {
             let id = part.message.id.cleared_message().unwrap_or(part.message.id);
             let part = Completion { id, slices: part.slices(), is_joined: false, ..completion };
             self.on_completion(now, part, launch, ready);
