@@ -65,11 +65,13 @@ pub(crate) struct Context<'a> {
 
 impl<'a> Context<'a> {
     pub fn new(net: &'a Network<'a>, board: &'a Board, now: Picos) -> Self {
+        let mut out = Outbox::default();
+        out.events = Some(Vec::new());
         Self {
             net,
             board,
             step: Step::around(now, net.step),
-            out: Outbox::default(),
+            out,
             link_records: Vec::new(),
             loss_records: Vec::new(),
             posts: Vec::new(),

@@ -3,7 +3,7 @@
 //! Events between such hosts take far less than a step, so one thread handles them all, in order of time.
 
 use fabric_model::ids::NodeId;
-use fabric_model::packet::Arrival;
+use fabric_model::packet::HostEvent;
 use fabric_model::topology::Topology;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -70,8 +70,8 @@ impl Domain {
 
     /// Gives a host an out-of-band event, and returns when that is handled.
     #[inline]
-    pub fn receive(&mut self, index: u32, arrival: Arrival, earliest: Picos) -> Picos {
-        let at = self.hosts[index as usize].receive(arrival, earliest);
+    pub fn receive(&mut self, index: u32, event: HostEvent, earliest: Picos) -> Picos {
+        let at = self.hosts[index as usize].receive(event, earliest);
         self.events[index as usize] = self.events[index as usize].min(at);
         at
     }
@@ -81,7 +81,7 @@ impl Domain {
     pub fn run_workloads(
         &mut self,
         places: &[Place],
-        outgoing: &mut Vec<Arrival>,
+        outgoing: &mut Vec<HostEvent>,
         cx: &mut Context<'_>,
     ) -> u64 {
         let mut events = 0;
@@ -100,12 +100,12 @@ impl Domain {
             let host = &mut self.hosts[index];
             host.handle_event(index as u32, at, earliest, cx);
             self.events[index] = host.next_event();
-            for arrival in cx.out.arrivals.drain(..) {
-                let place = places[arrival.node.index()];
+            for event in cx.out.events.iter_mut().flat_map(|it| it.drain(..)) {
+                let place = places[event.host.index()];
                 if place.domain == self.number {
-                    self.receive(place.index, arrival, earliest);
+                    self.receive(place.index, event, earliest);
                 } else {
-                    outgoing.push(arrival);
+                    outgoing.push(event);
                 }
             }
         }

@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 
 use fabric_model::ids::QpId;
-use fabric_model::packet::Arrival;
+use fabric_model::packet::HostEvent;
 use fabric_model::record::{Ending, Event, Posting};
 use fabric_model::settings::QpCount;
 use fabric_model::{WorkloadRunner, prefetch};
@@ -72,6 +72,9 @@ impl Host {
             self.runner.prefetch(1);
             return self.nic.completions.prefetch();
         }
+        if stage == 3 {
+            self.runner.prefetch_tables();
+        }
         for qp in self.nic.completions.before(until).map(|it| &self.nic.qps[it.qp as usize]) {
             if stage == 2 {
                 prefetch(&qp.sent);
@@ -102,10 +105,10 @@ impl Host {
 
     /// Takes an out-of-band event, which is handled no sooner than `earliest`. Returns when that is.
     #[inline]
-    pub fn receive(&mut self, mut arrival: Arrival, earliest: Picos) -> Picos {
-        let at = picos(arrival.at).max(self.clock).max(earliest);
-        arrival.at = time(at);
-        self.runner.receive(arrival);
+    pub fn receive(&mut self, mut event: HostEvent, earliest: Picos) -> Picos {
+        let at = picos(event.at).max(self.clock).max(earliest);
+        event.at = time(at);
+        self.runner.receive_event(event);
         self.timer = self.timer.min(at);
         at
     }

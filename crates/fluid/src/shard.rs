@@ -3,7 +3,7 @@
 use std::sync::{Mutex, MutexGuard};
 
 use fabric_model::ids::NodeId;
-use fabric_model::packet::Arrival;
+use fabric_model::packet::HostEvent;
 
 use crate::arbiter::Sender;
 use crate::clock::{NEVER, Picos, SLOT, Step, picos};
@@ -49,7 +49,7 @@ pub(crate) struct ShardState {
 struct Mail {
     deliveries: Vec<Delivery>,
     /// Out-of-band events, each with the end of the step that sent it.
-    arrivals: Vec<(Arrival, Picos)>,
+    host_events: Vec<(HostEvent, Picos)>,
 }
 
 impl Team {
@@ -105,7 +105,7 @@ pub(crate) struct Shard<'a> {
     /// Whether the run has too many hosts for the cache.
     is_large: bool,
     senders: Vec<Sender>,
-    outgoing: Vec<Arrival>,
+    outgoing: Vec<HostEvent>,
 }
 
 impl<'a> Shard<'a> {
@@ -252,8 +252,8 @@ impl<'a> Shard<'a> {
         }
         self.deliver(&mut deliveries);
         self.cx.deliveries = deliveries;
-        for arrival in self.outgoing.drain(..) {
-            team.mail_for(arrival.node, picos(arrival.at)).arrivals.push((arrival, now));
+        for event in self.outgoing.drain(..) {
+            team.mail_for(event.host, picos(event.at)).host_events.push((event, now));
         }
     }
 
@@ -265,9 +265,9 @@ impl<'a> Shard<'a> {
         state.has_mail.set(false);
         let mut mail = state.mail.lock().expect("no thread panics while it holds mail");
         self.deliver(&mut mail.deliveries);
-        for (arrival, sent) in mail.arrivals.drain(..) {
-            let (_, domain, host) = self.team.find(arrival.node);
-            let at = self.domains[domain].receive(host, arrival, sent - sent % SLOT);
+        for (event, sent) in mail.host_events.drain(..) {
+            let (_, domain, host) = self.team.find(event.host);
+            let at = self.domains[domain].receive(host, event, sent - sent % SLOT);
             self.next_events[domain] = self.next_events[domain].min(at);
         }
     }

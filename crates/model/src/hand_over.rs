@@ -114,7 +114,7 @@ impl HandOver {
     /// Turns each [joined](ReadyMessage::is_joined) message into those of its channels.
     fn separate_channels(&mut self, fabric: &Fabric) {
         for HostState { runner, qps, clear_to_sends } in &mut self.hosts {
-            runner.separate_channels(fabric);
+            runner.separate_channels(self.now, fabric);
             for messages in qps.iter_mut().map(|qp| &mut qp.messages).chain([clear_to_sends]) {
                 *messages = messages.drain(..).flat_map(|it| it.separated(fabric)).collect();
             }

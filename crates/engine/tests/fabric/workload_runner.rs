@@ -356,6 +356,17 @@ fn dilated_rings() -> Vec<Setup> {
     vec![
         ring(5, "simple"),
         striped(ring(6, "simple")),
+        striped(
+            ring(16, "simple")
+                .set("training.bytes", "12000001B")
+                .set("servers.gpus", 2)
+                .set("nccl.max_nchannels", 4)
+                .set("nccl.min_nchannels", 4),
+        ),
+        ring(48, "ll128")
+            .set("servers.gpus", 2)
+            .set("nccl.max_nchannels", 6)
+            .set("nccl.min_nchannels", 6),
         ring(48, "ll128"),
         ring(8, "simple").set("servers.gpus", 4).set("nccl.pxn_disable", true),
         striped(ring(8, "simple").set("servers.gpus", 4)),

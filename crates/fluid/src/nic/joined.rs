@@ -1,5 +1,6 @@
 //! How a NIC posts [joined units](crate::joins) to their [spreads](crate::spread), and records them.
 
+use std::iter::StepBy;
 use std::ops::Range;
 
 use fabric_model::ids::{MessageId, QpId};
@@ -15,10 +16,12 @@ use crate::qp::Qp;
 use crate::spread::{Spread, part_of};
 use crate::tally::slices_of;
 
+type Channels = StepBy<Range<u8>>;
+
 impl Nic {
     #[inline(never)]
-    pub(super) fn post_joined(&mut self, post: Post, channels: Range<u8>, cx: &Context<'_>) {
-        let key = (key_of(&post.ready), channels.end);
+    pub(super) fn post_joined(&mut self, post: Post, channels: Channels, cx: &Context<'_>) {
+        let key = (key_of(&post.ready), channels.len() as u8, channels.clone().next_back());
         let index = match self.spread_indexes.get(&key) {
             Some(&index) => index,
             None => {
@@ -40,12 +43,7 @@ impl Nic {
 
     /// Opens all QPs of these `channels` that are not open yet, and the bundles for them.
     #[cold]
-    fn open_spread(
-        &mut self,
-        unit: &ReadyMessage,
-        channels: Range<u8>,
-        cx: &Context<'_>,
-    ) -> Spread {
+    fn open_spread(&mut self, unit: &ReadyMessage, channels: Channels, cx: &Context<'_>) -> Spread {
         let (mut members, mut of_channel) = (Vec::new(), unit.clone());
         for channel in channels {
             of_channel.channel = channel;

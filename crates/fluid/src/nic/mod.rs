@@ -46,9 +46,9 @@ pub(crate) struct Nic {
     /// The slots of the QPs that were opened for a single message, which has ended.
     free_slots: Vec<u32>,
     opener: Box<QpOpener>,
-    /// The spreads, and the index of each by the key of its first pool and its number of channels.
+    /// The spreads, and the index of each by the key of its first pool, its number of channels and the last of them.
     pub spreads: Vec<Spread>,
-    spread_indexes: FxHashMap<(u64, u8), u32>,
+    spread_indexes: FxHashMap<(u64, u8, Option<u8>), u32>,
 }
 
 /// QPs that carry messages in turn.

@@ -5,7 +5,7 @@
 
 use super::WorkloadRunner;
 use super::scale_up::stops_a_gpu;
-use crate::context::Context;
+use crate::context::{Context, Outbox};
 use crate::fabric::Fabric;
 use crate::ids::MessageId;
 use crate::packet::OutOfBandEvent;
@@ -55,24 +55,36 @@ impl WorkloadRunner {
         }
     }
 
-    /// Makes the channels of joined rings go on separately, and separates the joined news that is on its way to this host.
-    pub(crate) fn separate_channels(&mut self, fabric: &Fabric) {
+    /// Makes the channels of joined rings go on separately from `now` on.
+    ///
+    /// The units of dilated ones are about to be renumbered, each channel by itself, so those that are under way outside the
+    /// network are separated too. Any other joined message is separated when it arrives.
+    pub(crate) fn separate_channels(&mut self, now: Time, fabric: &Fabric) {
         self.workload.visit_participants(|it| it.separate_channels());
+        let separate = |unit: Outcome| {
+            let id = unit.id.cleared_message().unwrap_or(unit.id);
+            let launch = unit.is_joined.then(|| launch_of(&fabric.loads, id)).flatten();
+            let dilated = launch.filter(|it| it.ring_place(id).is_some());
+            dilated.map_or(Vec::new(), |it| it.separate(unit, Time::NEVER))
+        };
         let mut events = std::mem::take(&mut self.out_of_band_events);
         while let Some((at, event)) = events.pop_first() {
-            match event {
-                // The units of a ring are about to be renumbered, each channel by itself.
-                OutOfBandEvent::UnitEnded(it @ Outcome { id, is_joined: true, status, .. })
-                    if let Some(launch) =
-                        launch_of(&fabric.loads, id.cleared_message().unwrap_or(id))
-                        && launch.ring_place(id.cleared_message().unwrap_or(id)).is_some() =>
-                {
-                    for part in launch.separate(it, Time::NEVER) {
-                        self.add_event(at, OutOfBandEvent::UnitEnded(part.outcome(status)));
-                    }
-                }
-                _ => self.out_of_band_events.add((at, event)),
+            let parts = if let OutOfBandEvent::UnitEnded(unit) = event {
+                separate(unit)
+            } else {
+                Vec::new()
+            };
+            if parts.is_empty() {
+                self.add_event(at, event);
             }
+            for part in parts {
+                self.add_event(at, OutOfBandEvent::UnitEnded(part.outcome(part.status)));
+            }
+        }
+        if let Some(link) = &mut self.scale_up {
+            let out = &mut Outbox::default();
+            link.separate_units(separate, &Context { fabric, node: self.host, now, out });
+            self.update_scale_up_timer();
         }
     }
 

@@ -1,5 +1,6 @@
 //! The messages that a workload gives to the network.
 
+use std::iter::StepBy;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -86,14 +87,22 @@ pub(crate) enum Role {
         since: Time,
         count: u8,
         channels: u8,
+        /// How far apart the numbers of those channels are.
+        apart: u8,
         stripes: u8,
-        /// See [`ReadyMessage::extra_latencies`].
-        extra_latencies: f32,
+        /// [`ReadyMessage::extra_latencies`], in [`Self::PARTS_OF_A_LATENCY`].
+        extra_latencies: u16,
+        is_last: bool,
     },
     /// The clear-to-sends of `count` consecutive slices on each channel of one peer.
     JoinedClearToSends {
         count: u32,
     },
+}
+
+impl Role {
+    /// A fraction in 16 bits keeps a role as small as packets need it.
+    pub const PARTS_OF_A_LATENCY: f32 = 256.0;
 }
 
 impl ReadyMessage {
@@ -130,11 +139,13 @@ impl ReadyMessage {
 
     /// If this is a joined unit, returns the channels over whose QPs it must be spread evenly.
     #[inline]
-    pub fn joined_channels(&self) -> Option<Range<u8>> {
-        let (Role::Joined { channels, .. } | Role::JoinedStep { channels, .. }) = self.role else {
-            return None;
+    pub fn joined_channels(&self) -> Option<StepBy<Range<u8>>> {
+        let (channels, apart) = match self.role {
+            Role::Joined { channels, .. } => (channels, 1),
+            Role::JoinedStep { channels, apart, .. } => (channels, apart),
+            _ => return None,
         };
-        Some(self.channel..self.channel + channels)
+        Some((self.channel..self.channel + channels * apart).step_by(apart.into()))
     }
 
     /// Returns by how much the ids of a joined unit's slices rise from one channel to the next.
@@ -170,8 +181,10 @@ impl ReadyMessage {
     #[inline]
     pub fn extra_latencies(&self) -> Option<f32> {
         match self.role {
-            Role::Dilated { extra_latencies, .. }
-            | Role::JoinedStep { count: 2.., extra_latencies, .. } => Some(extra_latencies),
+            Role::Dilated { extra_latencies, .. } => Some(extra_latencies),
+            Role::JoinedStep { count: 2.., extra_latencies, .. } => {
+                Some(f32::from(extra_latencies) / Role::PARTS_OF_A_LATENCY)
+            }
             _ => None,
         }
     }

@@ -5,11 +5,12 @@ use std::sync::atomic::AtomicBool;
 use fabric_engine::{RunControl, SpareCores, WindowEvent, WindowThreads, run_window};
 use fabric_fluid::Fluid;
 use fabric_model::Experiment;
-use fabric_model::hand_over::HandOver;
+use fabric_model::hand_over::{HandOver, HostState};
 use fabric_model::record::{Ending, Event, Record};
 use fabric_model::schemes::AnyScheme;
 use fabric_model::units::{Duration, Time};
 use fabric_model::workload::Message;
+use fabric_scenario::{Request, Scenario};
 
 use crate::experiment;
 
@@ -140,5 +141,53 @@ fn packets_send_the_bytes_that_a_dilated_ring_has_left() {
         // The slices that had arrived of unfinished units are in neither engine's records.
         let share = (of_ring(&before) + of_ring(&after)) / f64::from(14 * (8 << 20));
         assert!((0.96..=1.0).contains(&share), "{share} at {micros} µs");
+    }
+}
+
+#[test]
+fn packets_finish_the_joined_units_of_a_large_run_wherever_they_take_them_over() {
+    let loads = [
+        "collective = 'all-to-all', bytes = '60MB'",
+        "algorithm = 'ring', bytes = '20MB'",
+        "algorithm = 'ring', bytes = '3MB'",
+    ];
+    for (load, scheme) in loads.into_iter().zip(["dcqcn", "hpcc", "dcqcn"]) {
+        let text = format!(
+            "fluid_steps = 'long'
+             servers = {{ count = 4, gpus = 2 }}
+             topology = {{ kind = 'multi-plane', planes = 2, servers_per_leaf = 2, rate = '200Gbps' }}
+             nccl = {{ proto = 'simple', buffsize = '128KiB', min_nchannels = 4, max_nchannels = 4, ib_qps_per_connection = 2 }}
+             training = [{{ ranks = 'all', iterations = 2, {load} }}]"
+        );
+        let request =
+            Request { text: Some(text), schemes: vec![scheme.to_owned()], ..Request::default() };
+        let experiment = Scenario::load(&request).unwrap().build(scheme, 1).unwrap();
+        let on_network = |records: &[Record]| -> f64 {
+            let messages = records.iter().filter_map(|record| match &record.event {
+                Event::Ended { message, ending: Ending::Acked, .. } => {
+                    Some((record.node, *message))
+                }
+                Event::SlicesEnded(slices) => Some((record.node, slices.first)),
+                _ => None,
+            });
+            let crosses =
+                |(src, it): &(_, Message)| !experiment.fabric.topology.share_domain(*src, it.dst);
+            messages.filter(crosses).map(|it| it.1.bytes.as_f64()).sum()
+        };
+        let whole =
+            on_network(&packets(&experiment, &fluid_at(&experiment, Time::ZERO), at(100_000)).0);
+        for micros in [100, 200, 300] {
+            let (mut fluid, mut before) = (Fluid::new(&experiment).unwrap(), Vec::new());
+            fluid.advance(at(micros), 1, &mut before);
+            before.extend(fluid.pending_records());
+            let (after, end) =
+                packets(&experiment, &fluid_at(&experiment, at(micros)), at(100_000));
+            let is_done =
+                |it: &HostState| it.runner.progress(&experiment.fabric, false).busy_hosts == 0;
+            assert!(end.hosts.iter().all(is_done), "{load} at {micros} µs");
+            // The slices that had arrived of unfinished units are in neither engine's records.
+            let share = (on_network(&before) + on_network(&after)) / whole;
+            assert!((0.85..=1.0).contains(&share), "{share} of {load} at {micros} µs");
+        }
     }
 }

@@ -85,7 +85,9 @@ impl Units {
                 1,
                 matches!(
                     role,
-                    Role::Slices { is_last: true, .. } | Role::Dilated { is_last: true, .. }
+                    Role::Slices { is_last: true, .. }
+                        | Role::Dilated { is_last: true, .. }
+                        | Role::JoinedStep { is_last: true, .. }
                 ),
             ),
         };
@@ -162,6 +164,7 @@ impl Units {
             {
                 unit.message = new.message;
                 unit.slices = new.slices();
+                unit.is_joined = new.is_joined();
                 unit.extra_latencies = 0.0;
             }
         }

@@ -142,6 +142,22 @@ impl ScaleUpLink {
         self.egress.units.change(replace);
     }
 
+    /// Replaces each coarse unit that this GPU is sending by the messages into which `separate` divides it, if any.
+    pub fn separate_units(
+        &mut self,
+        separate: impl Fn(Outcome) -> Vec<ReadyMessage>,
+        cx: &Context<'_>,
+    ) {
+        let mut others = Vec::new();
+        self.egress.units.change(|unit| {
+            let mut parts = separate(unit).into_iter();
+            let first = parts.next();
+            others.extend(parts);
+            first
+        });
+        others.iter().for_each(|part| self.egress.post_unit(part, cx));
+    }
+
     /// Begins to send a message.
     #[inline]
     pub fn post(&mut self, ready: &ReadyMessage, cx: &mut Context<'_>) {
@@ -152,6 +168,7 @@ impl ScaleUpLink {
                 | Role::Dilated { .. }
                 | Role::ForRelay { .. }
                 | Role::Joined { .. }
+                | Role::JoinedStep { .. }
         ) {
             self.egress.post_unit(ready, cx);
         } else if ready.message.id.is_clear_to_send()
@@ -226,7 +243,7 @@ impl WorkloadRunner {
         self.update_scale_up_timer();
     }
 
-    fn update_scale_up_timer(&mut self) {
+    pub(super) fn update_scale_up_timer(&mut self) {
         self.scale_up_timer = self.scale_up.as_ref().map_or(Time::NEVER, |it| it.next_timer());
     }
 

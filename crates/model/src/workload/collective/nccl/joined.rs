@@ -1,10 +1,10 @@
 //! Joined units: one message for what a rank sends to one peer on all its channels and QPs.
 //!
 //! The channels of a peer carry equal shares at the same time, so a network without packets can spread one message over
-//! their QPs. In an all-to-all, a joined unit is all that goes to the peer (`progress/joined.rs`). In a ring whose channels
-//! all take one way, it is one step (`progress/joined_ring.rs`).
+//! their QPs. In an all-to-all, a joined unit is all that goes to the peer (`progress/joined.rs`). In a ring, it is one step of
+//! the channels that take one way (`progress/joined_ring.rs`).
 //!
-//! A joined unit has the id of its first slice on channel 0, and so has a joined clear-to-send. Either can be *separated*
+//! A joined unit has the id of its first slice on the first of its channels, and so has a joined clear-to-send. Either can be *separated*
 //! into those of its channels at any time.
 
 use super::Schedule;
@@ -31,24 +31,36 @@ impl Schedule {
     /// The same for a ring. All its ranks must agree, as they must on its dilation.
     pub(super) fn is_joined_ring(&self, granularity: Granularity) -> bool {
         matches!(granularity, Granularity::Coarse { dilates_rings: true, joins_channels: true, .. })
-            && self.has_joinable_ring
+            && self.ways.is_some()
     }
 
-    /// Returns whether this is a long ring whose channels all take one way, with one rank in each server and no relay.
+    /// Returns how many different ways the channels take, if this is a long ring in which each way has equally many, and several.
     ///
-    /// A joined step hides no latency behind other channels, so each chunk must travel as two slices, which hide each other's.
-    pub(super) fn can_join_ring(&self, communicator: &Communicator) -> bool {
-        self.algorithm == Algorithm::Ring
-            && communicator.servers() == communicator.ranks()
-            && self.max_legs == 1
-            && self.slices_per_chunk == 2
+    /// A joined step hides no latency behind other channels. So each network hop must have other steps to send meanwhile: the
+    /// second slice of a chunk, or those of other ranks of its server.
+    pub(super) fn ways_to_join(&self, communicator: &Communicator) -> Option<u8> {
+        let ways =
+            u8::try_from(self.rings.ways(communicator.nics_in_server().max(1) as u32)).ok()?;
+        let can_join = self.algorithm == Algorithm::Ring
+            && !communicator.is_in_one_domain()
+            && self.max_legs <= 2
+            && (self.slices_per_chunk == 2 || communicator.ranks() >= 2 * communicator.servers())
             && self.max_slices >= MIN_STEPS
+            && self.channels > ways
+            && self.channels.is_multiple_of(ways);
+        can_join.then_some(ways)
+    }
+
+    /// Returns how many channels are joined, and how far apart they are.
+    pub(super) fn joined_channels(&self) -> (u8, u8) {
+        let apart = self.ways.unwrap_or(1);
+        (self.channels / apart, apart)
     }
 }
 
 impl Transport<'_> {
     /// Returns the joined unit of a ring that has this `number`, and is a dilated one or a single slice. The `leg` and the
-    /// `slicing` are those of channel 0.
+    /// `slicing` are those of its first channel.
     pub(super) fn joined_ring_unit(
         &self,
         leg: Leg,
@@ -66,14 +78,20 @@ impl Transport<'_> {
             slices.clone().map(|it| schedule.with_flags(slicing.bytes(it))).sum()
         };
         // The first few channels have one byte more than the others.
-        let (all, larger) = (u64::from(schedule.channels), whole.0 % u64::from(schedule.channels));
-        let bytes = of_channel(0) * larger + of_channel(larger as u32) * (all - larger);
+        let ((channels, apart), all) = (schedule.joined_channels(), u64::from(schedule.channels));
+        let larger = (whole.0 % all).saturating_sub(leg.channel.into()).div_ceil(apart.into());
+        let mut bytes = of_channel(all as u32 - 1) * (u64::from(channels) - larger);
+        if larger > 0 {
+            bytes += of_channel(0) * larger;
+        }
         let role = Role::JoinedStep {
             since,
             count: slices.len() as u8,
-            channels: schedule.channels,
+            channels,
+            apart,
             stripes: leg.stripes,
-            extra_latencies,
+            extra_latencies: (extra_latencies * Role::PARTS_OF_A_LATENCY).round() as u16,
+            is_last: slices.end == schedule.max_slices,
         };
         leg.data(self.message(leg, number, bytes), status, role)
     }
@@ -101,36 +119,48 @@ impl Transport<'_> {
         leg.data(self.message(leg, 0, bytes), status, role)
     }
 
-    /// Returns the joined clear-to-send that takes the leg with this `number` of a `path` on channel 0.
+    /// Returns the joined clear-to-send for so many `slices` from the `first` on, on a backward `leg` of its first channel.
     pub(super) fn joined_clear_to_send(
         &self,
-        path: &Path,
-        number: u8,
+        leg: Leg,
+        (first, slices): (u32, u32),
         status: CompletionStatus,
     ) -> ReadyMessage {
-        let first = self.clear_to_send(path.backwards(number), 0, status);
-        let count = path.connection.slices.min(self.schedule.window);
-        ReadyMessage { role: Role::JoinedClearToSends { count }, ..first }
+        let role = Role::JoinedClearToSends { count: slices };
+        ReadyMessage { role, ..self.clear_to_send(leg, first, status) }
     }
 
     /// Does what [`Self::forward`] does, for a joined `completion`.
     pub(super) fn forward_joined(
         &self,
-        Address { connection, leg, .. }: Address,
-        Completion { kind, status, .. }: Completion,
+        Address { connection, slice, leg, .. }: Address,
+        Completion { kind, slices, status, .. }: Completion,
         ready: &mut Vec<ReadyMessage>,
     ) -> bool {
-        let path = || self.path(connection);
-        let onward = match kind {
-            CompletionKind::Acked => return leg > 0,
+        if kind == CompletionKind::Acked || (kind == CompletionKind::Cleared && leg == 0) {
+            return leg > 0;
+        }
+        let path = self.path(connection);
+        ready.push(match kind {
             CompletionKind::Cleared => {
-                leg.checked_sub(1).map(|it| self.joined_clear_to_send(&path(), it, status))
+                self.joined_clear_to_send(path.backwards(leg - 1), (slice, slices), status)
             }
-            CompletionKind::Received => Some(path())
-                .filter(|path| leg + 1 < path.legs())
-                .map(|path| self.joined_unit(&path, leg + 1, Time::NEVER, status)),
-        };
-        onward.map(|it| ready.push(it)).is_some()
+            _ if leg + 1 == path.legs() => return false,
+            _ if self.schedule.algorithm == Algorithm::Direct => {
+                self.joined_unit(&path, leg + 1, Time::NEVER, status)
+            }
+            _ => {
+                let (onward, slicing) = (path.forwards(leg + 1), &path.connection.slicing);
+                let unit = (slice, self.is_dilated(onward, slices));
+                self.joined_ring_unit(onward, slicing, unit, Time::NEVER, status)
+            }
+        });
+        true
+    }
+
+    /// Returns whether a joined unit of a ring, which stands for so many `messages` on a `leg`, has several slices.
+    fn is_dilated(&self, leg: Leg, messages: u32) -> bool {
+        messages > u32::from(self.schedule.joined_channels().0) * u32::from(leg.stripes)
     }
 
     fn bytes_for(&self, path: &Path) -> Bytes {
@@ -147,17 +177,17 @@ impl Launch<'_> {
         let (transport, mut ready) = (Transport::new(*self), Vec::new());
         let Address { connection: first, slice, leg, .. } =
             transport.address_of(id.cleared_message().unwrap_or(id));
-        let Schedule { algorithm, channels, stripes, .. } = *transport.schedule;
-        for channel in 0..channels.into() {
+        let (channels, apart) = transport.schedule.joined_channels();
+        for channel in (0..channels).map(|it| u32::from(it * apart)) {
             let path = transport.path(ConnectionId { number: first.number + channel, ..first });
             let (onward, slicing) = (path.forwards(leg), &path.connection.slicing);
             if id.is_clear_to_send() {
                 let count = slices.min(path.connection.slices);
                 let first = transport.clear_to_send(path.backwards(leg), slice, status);
                 ready.push(ReadyMessage { role: Role::ClearToSends { count }, ..first });
-            } else if algorithm == Algorithm::Direct {
+            } else if transport.schedule.algorithm == Algorithm::Direct {
                 transport.append_units(&path, leg, since, status, &mut ready);
-            } else if slices > u32::from(channels) * u32::from(stripes) {
+            } else if transport.is_dilated(onward, slices) {
                 ready.extend(transport.dilated_stripes(onward, slicing, slice, since, status));
             } else {
                 let role = Role::Slices { since, count: 1, window: 1, is_last: false };

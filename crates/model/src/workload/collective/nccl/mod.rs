@@ -78,8 +78,8 @@ pub(super) struct Schedule {
     covered_round_trip: Option<Duration>,
     /// The same for [`joined`] units. It is `None` if this is no all-to-all that can have them.
     joined_round_trip: Option<Duration>,
-    /// Whether this is a ring that can have them.
-    has_joinable_ring: bool,
+    /// If this is a ring that can have them, how many different ways its channels take. The others repeat the first so many.
+    ways: Option<u8>,
     /// How the slices of a ring are joined into coarse units, if they can be.
     dilation: Option<Dilation>,
     /// How many rounds of an all-to-all run at once.
@@ -134,7 +134,7 @@ impl Schedule {
             window: SLOTS as u32,
             covered_round_trip: None,
             joined_round_trip: None,
-            has_joinable_ring: false,
+            ways: None,
             dilation: None,
             concurrent_rounds: 1,
             stripes: stripes.clamp(1, MAX_STRIPES) as u8,
@@ -187,8 +187,8 @@ impl Schedule {
         schedule.max_slices = slices as u32;
         schedule.dilation =
             Dilation::of(ring::Ring { communicator, call, schedule: &schedule }, settings);
-        schedule.has_joinable_ring =
-            schedule.can_join_ring(communicator) && settings.nic.qps != QpCount::PerMessage;
+        schedule.ways =
+            schedule.ways_to_join(communicator).filter(|_| settings.nic.qps != QpCount::PerMessage);
         schedule.check_routes(call, communicator, topology)?;
         Ok(schedule)
     }

@@ -116,6 +116,11 @@ impl Rings {
         }
     }
 
+    /// Returns after how many channels the ways of the rings repeat, in servers with so many `nics`.
+    pub fn ways(self, nics: u32) -> u32 {
+        if self.count.is_multiple_of(nics) { nics } else { self.count }
+    }
+
     /// Returns the ring that `channel` is on.
     pub fn ring_of(self, channel: u32) -> u32 {
         channel % self.count

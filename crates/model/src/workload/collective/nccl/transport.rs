@@ -56,7 +56,7 @@ pub(super) struct Leg {
     pub first_id: MessageId,
     dst: NodeId,
     pub number: u8,
-    channel: u8,
+    pub channel: u8,
     pub stripes: u8,
     /// Whether the whole route is inside one scale-up domain.
     pub is_in_domain: bool,
@@ -314,10 +314,10 @@ impl Path {
 }
 
 impl Leg {
-    /// Returns the same leg on another `channel` than 0.
-    pub fn on_channel(self, channel: u8, ids_per_channel: u64) -> Self {
-        let first_id = MessageId(self.first_id.0 + u64::from(channel) * ids_per_channel);
-        Self { first_id, channel, ..self }
+    /// Returns the same leg on the channel that is so many `further` on.
+    pub fn on_channel(self, further: u8, ids_per_channel: u64) -> Self {
+        let first_id = MessageId(self.first_id.0 + u64::from(further) * ids_per_channel);
+        Self { first_id, channel: self.channel + further, ..self }
     }
 
     /// Puts a `message` with data on the channel of this leg's connection.

@@ -182,7 +182,8 @@ impl Joined {
         let (transport, path) = (event.transport, event.transport.path(id));
         if path.cleared_at_start == 0 {
             let status = CompletionStatus::Succeeded;
-            event.ready.push(transport.joined_clear_to_send(&path, path.legs() - 1, status));
+            let (leg, window) = (path.backwards(path.legs() - 1), transport.schedule.window);
+            event.ready.push(transport.joined_clear_to_send(leg, (0, window), status));
         }
     }
 
