@@ -62,6 +62,12 @@ impl Telemetry {
         self.inline.get(..self.count.into()).unwrap_or(&self.on_heap)
     }
 
+    /// Makes this `hop` the only entry.
+    #[inline]
+    pub fn set_only_hop(&mut self, hop: Hop) {
+        (self.inline[0], self.count) = (hop, 1);
+    }
+
     /// Overwrites this header with `other`. It is faster than `clone`, and usually allocates
     /// nothing.
     #[inline]

@@ -207,21 +207,23 @@ impl Control {
         }
         .clamp(1, most);
         let mut left = acks.bytes;
+        let mut telemetry = Telemetry::default();
+        (telemetry.path, telemetry.pint_code) = (TELEMETRY_PATH, acks.busiest.pint_code);
         for remaining in (1..=count).rev() {
             let bytes = if remaining == 1 { left } else { left / remaining };
             left -= bytes;
             self.in_flight = self.in_flight.saturating_sub(bytes);
             let before_last = |length: Picos| length * (remaining - 1) / count;
             let mut at = (acks.until - before_last(acks.until - acks.from)).min(latest - 1);
-            let (mut in_flight, mut telemetry) = (self.in_flight, None);
+            let mut in_flight = self.in_flight;
             if needs.telemetry {
                 let stamp = last_stamp - before_last(of_stamps);
                 let further = self.last_sending.further_bytes(stamp, latest, net.step);
                 in_flight = in_flight.saturating_add_signed(further as i64);
-                telemetry = Some(match needs.pint {
-                    Some(_) => Telemetry::new(TELEMETRY_PATH, acks.busiest.pint_code, &[]),
-                    None => self.one_hop(stamp, acks.busiest.in_ack(count + 1 - remaining, count)),
-                });
+                if needs.pint.is_none() {
+                    let load = acks.busiest.in_ack(count + 1 - remaining, count);
+                    telemetry.set_only_hop(self.one_hop(stamp, load));
+                }
                 if is_plugin {
                     at = at.max(self.hop_at);
                 }
@@ -237,24 +239,20 @@ impl Control {
                 is_marked: acks.marking > 0.0 && random.unit() < f64::from(acks.marking),
                 rtt: Duration::from_nanos(acks.rtt / 1000),
                 hops: acks.switches,
-                telemetry: telemetry.as_ref(),
+                telemetry: needs.telemetry.then_some(&telemetry),
             };
             self.signal(at, CcEvent::Ack(&ack), net);
         }
     }
 
-    /// Returns telemetry with one hop of the QP's own line rate, which is as loaded as the busiest link.
-    fn one_hop(&mut self, stamp: Picos, (utilisation, drain_time): (f32, f32)) -> Telemetry {
+    /// Returns a hop of the QP's own line rate, which is as loaded as the busiest link.
+    fn one_hop(&mut self, stamp: Picos, (utilisation, drain_time): (f32, f32)) -> Hop {
         let (rate, at) = (self.path.line_rate, stamp.max(self.hop_at + 1));
         let per_pico = rate.as_bps() / 8e12;
         self.hop_sent += (f64::from(utilisation) * per_pico * (at - self.hop_at) as f64) as u64;
         self.hop_at = at;
         let queued = Bytes((f64::from(drain_time) * per_pico) as u64);
-        Telemetry::new(
-            TELEMETRY_PATH,
-            0,
-            &[Hop { at: time(at), sent: Bytes(self.hop_sent), queued, rate }],
-        )
+        Hop { at: time(at), sent: Bytes(self.hop_sent), queued, rate }
     }
 
     /// Prepares the scheme for a NIC that takes the QP over `now`, if the QP has been idle for a round trip.

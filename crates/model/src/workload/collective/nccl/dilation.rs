@@ -25,7 +25,7 @@ const MAX_STRIPE: Bytes = Bytes(2 << 20);
 
 /// A dilated ring still takes at least this many steps. Its channels begin in step and drift apart, which costs
 /// about one step more than it should; see journal/280.
-pub(super) const MIN_STEPS: u32 = 30;
+const MIN_STEPS: u32 = 30;
 
 /// About this many hops of a ring are enough to know its mean latency.
 const SAMPLED_HOPS: usize = 32;

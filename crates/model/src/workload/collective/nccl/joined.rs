@@ -8,7 +8,6 @@
 //! into those of its channels at any time.
 
 use super::Schedule;
-use super::dilation::MIN_STEPS;
 use super::pattern::{ConnectionId, Slicing};
 use super::transport::{Address, Leg, Path, Transport};
 use crate::ids::MessageId;
@@ -34,18 +33,16 @@ impl Schedule {
             && self.ways.is_some()
     }
 
-    /// Returns how many different ways the channels take, if this is a long ring in which each way has equally many, and several.
+    /// Returns how many different ways the channels take, if this is a dilated ring in which each way has equally many, and several.
     ///
     /// A joined step hides no latency behind other channels. So each network hop must have other steps to send meanwhile: the
     /// second slice of a chunk, or those of other ranks of its server.
     pub(super) fn ways_to_join(&self, communicator: &Communicator) -> Option<u8> {
         let ways =
             u8::try_from(self.rings.ways(communicator.nics_in_server().max(1) as u32)).ok()?;
-        let can_join = self.algorithm == Algorithm::Ring
-            && !communicator.is_in_one_domain()
+        let can_join = self.dilation.is_some()
             && self.max_legs <= 2
             && (self.slices_per_chunk == 2 || communicator.ranks() >= 2 * communicator.servers())
-            && self.max_slices >= MIN_STEPS
             && self.channels > ways
             && self.channels.is_multiple_of(ways);
         can_join.then_some(ways)
