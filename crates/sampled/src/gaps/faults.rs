@@ -266,7 +266,7 @@ fn bit_errors(Evidence { experiment, usage, meter, .. }: &Evidence<'_>, gaps: &m
     gaps.add_if(usage.observed.timers.iter().any(has_few_tries), reason, &[Effect::Undelivered]);
 }
 
-/// The fluid model spreads sprayed bytes rightly if whole switches are missing, or all the links between one pair of them.
+/// The fluid model spreads sprayed bytes rightly if whole switches are missing, or one of many neighbours is out of reach.
 /// If faults make the paths more unequal than that, windows can show that it is near enough.
 fn uneven_spraying(evidence: &Evidence<'_>, gaps: &mut Gaps) {
     let Evidence { experiment, usage, .. } = *evidence;
@@ -288,8 +288,8 @@ fn uneven_spraying(evidence: &Evidence<'_>, gaps: &mut Gaps) {
     let open = match usage.observed.sprays_unevenly {
         _ if experiment.fabric.settings.max_paths_at_once() <= 1.0 => return,
         true => None,
+        false if share_of_uplinks_struck(&experiment.fabric, usage.end) > MAX_SHARE_STRUCK => None,
         false if uneven.is_empty() => return,
-        false if share_of_uplinks_struck(&experiment.fabric) > MAX_SHARE_STRUCK => None,
         false => windows::disagreeing_during(&uneven, evidence),
     };
     match open {
@@ -298,10 +298,11 @@ fn uneven_spraying(evidence: &Evidence<'_>, gaps: &mut Gaps) {
     }
 }
 
-/// Returns the sum of the two largest shares of a switch's uplinks that faults of links ever strike.
-fn share_of_uplinks_struck(Fabric { topology, faults, .. }: &Fabric) -> f64 {
-    let of_links = || faults.iter().filter_map(|it| Some((it, it.kind.links()?.0)));
+/// Returns the sum of the two largest shares of a switch's uplinks that faults of links strike before the `end`.
+fn share_of_uplinks_struck(Fabric { topology, faults, .. }: &Fabric, end: Time) -> f64 {
+    let of_links = || faults.iter().filter(|it| it.from < end).filter_map(|it| Some((it, it.kind.links()?.0)));
     let ends = of_links().flat_map(|(fault, peer)| [fault.node, peer]).unique();
+    let ends = ends.filter(|&it| !topology.is_host(it));
     let share = |node| {
         let is_up =
             |&port: &_| topology.tier(peer_at((node, port), topology)) >= topology.tier(node);
