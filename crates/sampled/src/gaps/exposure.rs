@@ -49,8 +49,9 @@ pub(super) struct AtChange {
     pub risks: BTreeMap<Part, Risk>,
     /// The [`Risk::timeouts`] of each sender and receiver, whose later messages would wait too.
     of_pairs: FxHashMap<(NodeId, NodeId), f32>,
-    /// A bound on the chance that looping packets fill a priority group, from the transfers that the fluid model has
-    /// before or after the stale routes. A window says nothing of those.
+    /// Bounds on the chance that looping packets fill a priority group. The first is for the transfers that the fluid model
+    /// has while the routes are stale. The second is for those before and after, of which a window says nothing.
+    pub seen_lock: f32,
     pub unseen_lock: f32,
     /// Whether any data can come to a dead end.
     pub has_detours: bool,
@@ -180,7 +181,9 @@ impl<'a> ExposureMeter<'a> {
                     && let Some(passage) = passage_over(change)
                 {
                     found.add(&passage, Part::of(message, loads), change, fabric);
-                    found.unseen_lock += passage.unseen_lock(change.stale, self.xoff, fabric);
+                    let is_seen = distance(span, change.stale) == Duration::ZERO;
+                    let sum = if is_seen { &mut found.seen_lock } else { &mut found.unseen_lock };
+                    *sum += passage.lock(change.stale, self.xoff, fabric);
                 }
             }
         }

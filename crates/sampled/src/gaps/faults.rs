@@ -149,12 +149,14 @@ fn last_end(evidence: &Evidence<'_>) -> Time {
 }
 
 /// Returns whether looping packets may lock the fabric. That takes data at a dead end. Packets rule it out if a window
-/// has had all the time of the stale routes without a pause at the dead ends, and the traffic at other times is too light.
+/// has had all the time of the stale routes without coming near that, and the traffic at other times is too light.
 fn can_lock(change: &Change<'_>, found: &AtChange, evidence: &Evidence<'_>) -> bool {
     let topology = &evidence.experiment.fabric.topology;
     let is_upper = |&&it: &&_| topology.tier(peer_at(it, topology)) <= topology.tier(it.0);
     let dead_ends = Vec::from_iter(change.ports.iter().filter(is_upper).map(|it| it.0));
-    let is_calm = windows::is_calm(change.stale, &dead_ends, evidence);
+    // Pauses are no sign of a loop if too little data can be in one.
+    let suspects = if found.seen_lock < MAX_CHANCE { &[] } else { &dead_ends[..] };
+    let is_calm = windows::is_calm(change.stale, suspects, evidence);
     change.changes_routes && found.has_detours && !(is_calm && found.unseen_lock < MAX_CHANCE)
 }
 
@@ -300,7 +302,8 @@ fn uneven_spraying(evidence: &Evidence<'_>, gaps: &mut Gaps) {
 
 /// Returns the sum of the two largest shares of a switch's uplinks that faults of links strike before the `end`.
 fn share_of_uplinks_struck(Fabric { topology, faults, .. }: &Fabric, end: Time) -> f64 {
-    let of_links = || faults.iter().filter(|it| it.from < end).filter_map(|it| Some((it, it.kind.links()?.0)));
+    let of_links =
+        || faults.iter().filter(|it| it.from < end).filter_map(|it| Some((it, it.kind.links()?.0)));
     let ends = of_links().flat_map(|(fault, peer)| [fault.node, peer]).unique();
     let ends = ends.filter(|&it| !topology.is_host(it));
     let share = |node| {

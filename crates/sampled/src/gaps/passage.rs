@@ -93,12 +93,8 @@ impl Passage<'_> {
         self.meets(stale, fabric) * (self.returning() + others) * paths
     }
 
-    /// Returns its term of a bound on the chance that looping data fills `xoff` bytes. That is zero if the fluid model has
-    /// it while the routes are `stale`, because a window then tests it.
-    pub fn unseen_lock(&self, stale: Span, xoff: f32, fabric: &Fabric) -> f32 {
-        if distance(self.span, stale) == Duration::ZERO {
-            return 0.0;
-        }
+    /// Returns its term of a bound on the chance that data fills `xoff` bytes of a loop while the routes are `stale`.
+    pub fn lock(&self, stale: Span, xoff: f32, fabric: &Fabric) -> f32 {
         let rate = fabric.topology.ports(self.src)[0].cable.rate;
         let has_window = fabric.needs.depends_on_prompt_acks();
         let sending = if has_window { fabric.base_rtt * 2 } else { stale.length() };

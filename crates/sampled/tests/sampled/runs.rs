@@ -232,6 +232,7 @@ fn a_run_with_a_large_state_has_all_its_windows_during_the_pass_and_resumes() {
     let resumed = run(&sets, &Means { stop_at: None, ..means });
     assert!(resumed.summary.resumed_from_ns.is_some());
     assert_eq!(resumed.summary.digest, whole.summary.digest);
+    assert_eq!(resumed.summary.estimation, whole.summary.estimation);
 }
 
 #[test]
