@@ -3,6 +3,7 @@
 //! A packet is a cache line of its own, which no switch has seen before. So inboxes and queues hold a
 //! *descriptor*, as a switch chip's do, and a switch forwards most packets without touching them.
 
+use std::hint::select_unpredictable;
 use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
@@ -194,6 +195,15 @@ impl Header {
     /// Whether the packet is of [`Kind::Data`], or was before it was trimmed.
     pub fn is_or_was_data(self) -> bool {
         self.rest & IS_OR_WAS_DATA != 0
+    }
+
+    /// Starts loading the telemetry that the next switch will write, if this is the header of a data `packet`.
+    #[inline(always)]
+    pub fn prefetch_telemetry_of(self, packet: &Packet) {
+        // Other packets are not in the cache, and which it is cannot be predicted.
+        let telemetry = select_unpredictable(self.is_data(), &packet.telemetry, &None);
+        let hop = Packet::INITIAL_TTL.wrapping_sub(self.ttl());
+        Telemetry::prefetch_for_hop(telemetry.as_deref(), hop.into());
     }
 
     /// Whether the packet counts among a run's link transmissions. See [`Kind::is_control`].

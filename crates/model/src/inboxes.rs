@@ -15,7 +15,6 @@ use crate::descriptor::{Descriptor, Header};
 use crate::ids::{NodeId, PortId};
 use crate::packet::{Arrival, Frame, Packet};
 use crate::prefetch::{prefetch_beyond, prefetch_optional, prefetch_parts};
-use crate::telemetry::Telemetry;
 use crate::units::{Duration, Time};
 pub use sorter::Sorter;
 pub(crate) use sorter::{Key, Origin};
@@ -122,11 +121,7 @@ impl InboxEntry {
     /// Starts loading the telemetry that the next switch will write, if the packet is data. That reads the packet.
     #[inline(always)]
     pub(crate) fn prefetch_telemetry(&self) {
-        let Some(packet) = self.packet() else { return };
-        // Other packets are not in the cache, and which it is cannot be predicted.
-        let telemetry = select_unpredictable(self.header.is_data(), &packet.telemetry, &None);
-        let hop = Packet::INITIAL_TTL.wrapping_sub(self.header.ttl());
-        Telemetry::prefetch_for_hop(telemetry.as_deref(), hop.into());
+        self.packet().inspect(|packet| self.header.prefetch_telemetry_of(packet));
     }
 
     /// Takes the packet, and one off its TTL, which must not be zero.

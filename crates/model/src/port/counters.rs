@@ -179,8 +179,10 @@ impl Port {
     /// Returns the counters of each priority that was used.
     pub(super) fn totals_by_priority(&self, cx: &Context<'_>) -> Vec<PriorityTotals> {
         let mut all = self.cold.counters.per_event.clone();
+        self.cold.pfc.complete(&mut all);
         let gap = cx.fabric.settings.packet.gap;
-        for priority in PrioritySet::ALL.iter() {
+        let has_traffic = self.traffic() != PortTraffic::default();
+        for priority in PrioritySet::ALL.iter().filter(|_| has_traffic) {
             let traffic = self.traffic_of(priority);
             if traffic != PortTraffic::default() {
                 let totals = PriorityTotals::find_or_add(&mut all, priority);

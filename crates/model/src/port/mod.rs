@@ -4,6 +4,7 @@
 //! per-port part of the PFC watchdog. The queues belong to the device that owns the port, which
 //! tells the port which priorities have something to send.
 
+mod by_priority;
 mod counters;
 mod deadlines;
 mod header_shaper;

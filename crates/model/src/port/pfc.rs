@@ -7,11 +7,12 @@
 use serde::{Deserialize, Serialize};
 
 use super::Port;
+use super::by_priority::{ByPriority, Initial};
 use super::timer::{Action, PfcTimer, WatchdogRequest};
 use crate::context::Context;
 use crate::ids::{Priority, PrioritySet};
 use crate::packet::{Frame, PfcFrame};
-use crate::record::{Event, PauseUnderWay};
+use crate::record::{Event, PauseUnderWay, PriorityTotals};
 use crate::timer_queue::TimerQueue;
 use crate::units::{Duration, Time};
 
@@ -20,17 +21,61 @@ use crate::units::{Duration, Time};
 pub(super) struct State {
     /// The priorities that the peer has paused.
     pub paused_by_peer: PrioritySet,
-    /// For each priority that the peer has paused, when the pause began. A pause does not count
-    /// while the port holds a link credit, or while the watchdog discards that priority.
-    pub paused_since: [Option<Time>; Priority::CLASSES],
-    /// When the peer's XOFF expires, and when this port must refresh its own. Timers cannot be
-    /// cancelled, so a timer that fires at any other time is out of date and is ignored.
-    expires_at: [Time; Priority::CLASSES],
-    refresh_at: [Time; Priority::CLASSES],
-    /// When the peer last ended a pause.
-    pub xon_received_at: [Time; Priority::CLASSES],
+    pub pauses: ByPriority<Pauses>,
     pub total_paused: Duration,
     pub pause_frames_sent: u64,
+}
+
+/// The PFC state of one priority of a port.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Pauses {
+    /// If the peer has paused the priority, when the pause began. A pause does not count
+    /// while the port holds a link credit, or while the watchdog discards that priority.
+    paused_since: Option<Time>,
+    /// When the peer's XOFF expires, and when this port must refresh its own. Timers cannot be
+    /// cancelled, so a timer that fires at any other time is out of date and is ignored.
+    expires_at: Time,
+    refresh_at: Time,
+    /// When the peer last ended a pause.
+    pub xon_received_at: Time,
+    /// The counters of these names in [`PriorityTotals`].
+    pfc_frames_sent: u64,
+    pfc_frames_received: u64,
+    paused: Duration,
+    resumes: u64,
+}
+
+impl Initial for Pauses {
+    const INITIAL: &Self = &Self {
+        paused_since: None,
+        expires_at: Time::ZERO,
+        refresh_at: Time::ZERO,
+        xon_received_at: Time::ZERO,
+        pfc_frames_sent: 0,
+        pfc_frames_received: 0,
+        paused: Duration::ZERO,
+        resumes: 0,
+    };
+}
+
+impl State {
+    /// Adds the counters of PFC to the totals of `all` priorities.
+    pub fn complete(&self, all: &mut Vec<PriorityTotals>) {
+        for priority in PrioritySet::ALL.iter() {
+            let Pauses { pfc_frames_sent, pfc_frames_received, paused, resumes, .. } =
+                self.pauses[priority];
+            if pfc_frames_sent + pfc_frames_received > 0 {
+                let totals = PriorityTotals::find_or_add(all, priority);
+                *totals = PriorityTotals {
+                    pfc_frames_sent,
+                    pfc_frames_received,
+                    paused,
+                    resumes,
+                    ..*totals
+                };
+            }
+        }
+    }
 }
 
 impl Port {
@@ -41,7 +86,7 @@ impl Port {
 
     /// When the peer paused `priority` at this port, if it is paused now.
     pub fn paused_since(&self, priority: Priority) -> Option<Time> {
-        self.cold.pfc.paused_since[priority.index()]
+        self.cold.pfc.pauses[priority].paused_since
     }
 
     /// See [`crate::Node::pauses_under_way`].
@@ -90,12 +135,12 @@ impl Port {
         let frame = PfcFrame { pause: pfc_to_send.and(xoff_wanted), resume };
         self.cold.pfc.pause_frames_sent += u64::from(!frame.pause.is_empty());
         for priority in pfc_to_send.iter() {
-            self.counters(priority).pfc_frames_sent += 1;
+            self.cold.pfc.pauses[priority].pfc_frames_sent += 1;
         }
         if let Some(hold) = cx.fabric.settings.pfc.hold_time(self.cold.byte_time) {
             for priority in frame.pause.iter() {
                 let at = cx.now + hold.scaled(0.5);
-                self.cold.pfc.refresh_at[priority.index()] = at;
+                self.cold.pfc.pauses[priority].refresh_at = at;
                 self.set_timer(at, priority, Action::Refresh, timers);
             }
         }
@@ -124,7 +169,7 @@ impl Port {
         let at = cx.now + (cx.fabric.settings.pfc.reaction - latency.pfc_reaction_on_link(link));
         for (priorities, action) in [(frame.pause, Action::Xoff), (frame.resume, Action::Xon)] {
             for priority in priorities.iter() {
-                self.counters(priority).pfc_frames_received += 1;
+                self.cold.pfc.pauses[priority].pfc_frames_received += 1;
                 self.set_timer(at, priority, action, timers);
             }
         }
@@ -143,10 +188,10 @@ impl Port {
             _ if outages != self.cold.health.outages => {}
             Action::Xoff => self.obey_xoff(priority, timers, cx),
             Action::Xon => self.obey_xon(priority, cx),
-            Action::Expire if state.expires_at[priority.index()] == cx.now => {
+            Action::Expire if state.pauses[priority].expires_at == cx.now => {
                 self.obey_xon(priority, cx);
             }
-            Action::Refresh if state.refresh_at[priority.index()] == cx.now => {
+            Action::Refresh if state.pauses[priority].refresh_at == cx.now => {
                 self.queue_pfc_frame(self.xoff_wanted().and(PrioritySet::only(priority)));
             }
             Action::Expire | Action::Refresh => {}
@@ -187,7 +232,7 @@ impl Port {
         self.begin_pause(priority, timers, cx);
         if cx.fabric.settings.pfc.expires {
             let at = self.deadline(cx.now, |link| link.pause_hold_time().unwrap_or_default(), cx);
-            self.cold.pfc.expires_at[priority.index()] = at;
+            self.cold.pfc.pauses[priority].expires_at = at;
             self.set_timer(at, priority, Action::Expire, timers);
         }
     }
@@ -195,8 +240,8 @@ impl Port {
     /// Lets `priority` send again, because of an XON or because the XOFF has expired.
     fn obey_xon(&mut self, priority: Priority, cx: &mut Context<'_>) {
         if self.cold.pfc.paused_by_peer.contains(priority) {
-            self.cold.pfc.xon_received_at[priority.index()] = cx.now;
-            self.counters(priority).resumes += 1;
+            self.cold.pfc.pauses[priority].xon_received_at = cx.now;
+            self.cold.pfc.pauses[priority].resumes += 1;
         }
         self.cold.pfc.paused_by_peer.remove(priority);
         self.cold.watchdog.end_wait(priority);
@@ -215,13 +260,16 @@ impl Port {
     ) {
         let is_waiting = self.accepts(priority) && !self.cold.credits.held.contains(priority);
         if is_waiting && self.paused_since(priority).is_none() {
-            self.cold.pfc.paused_since[priority.index()] = Some(cx.now);
+            self.cold.pfc.pauses[priority].paused_since = Some(cx.now);
             self.note_pause_begin(priority, cx);
             self.arm_pause_check(priority, timers, cx);
         }
     }
 
     pub(super) fn end_all_pauses(&mut self, cx: &mut Context<'_>) {
+        if self.cold.pfc.pauses.is_untouched() && self.cold.watchdog.is_untouched() {
+            return;
+        }
         for priority in PrioritySet::ALL.iter() {
             self.cold.watchdog.end_wait(priority);
             self.end_pause(priority, cx);
@@ -230,10 +278,10 @@ impl Port {
 
     /// Stops timing the pause of `priority`, if there is one, and records it.
     pub(super) fn end_pause(&mut self, priority: Priority, cx: &mut Context<'_>) {
-        if let Some(since) = self.cold.pfc.paused_since[priority.index()].take() {
+        if let Some(since) = self.cold.pfc.pauses[priority].paused_since.take() {
             self.note_pause_end(priority, since, cx);
             self.cold.pfc.total_paused += cx.now - since;
-            self.counters(priority).paused += cx.now - since;
+            self.cold.pfc.pauses[priority].paused += cx.now - since;
             cx.record(Event::PauseEnded { port: self.cold.id, priority, since });
         }
     }

@@ -10,6 +10,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::by_priority::{ByPriority, Initial};
 use super::timer::{Action, WatchdogRequest};
 use super::{PfcTimer, Port};
 use crate::context::Context;
@@ -32,11 +33,11 @@ pub(super) struct WatchdogState {
     answer_by: Option<Time>,
     /// When the peer's keepalives stopped, if they have.
     keepalives_stopped_at: Option<Time>,
-    pause_times: [PauseTimes; Priority::CLASSES],
+    pause_times: ByPriority<PauseTimes>,
 }
 
 /// What the watchdog remembers about the pauses of one priority, in both directions.
-#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 struct PauseTimes {
     /// Whether a timer is set for [`Port::check_pause`], and one for [`Port::check_pausing`].
     /// Pauses can be very frequent, so each check keeps one timer going and does not set one for
@@ -68,14 +69,37 @@ struct PauseTimes {
     xon_duration: Option<Duration>,
 }
 
+impl Initial for PauseTimes {
+    const INITIAL: &Self = &Self {
+        has_pause_check: false,
+        has_pausing_check: false,
+        has_cycle_check: false,
+        on_credit_since: None,
+        in_cycle: None,
+        long_pause_ended: None,
+        is_continued: false,
+        xoff_sent_at: None,
+        xon_sent_at: None,
+        credited_at: Time::ZERO,
+        timed_xons: 0,
+        overrun: None,
+        xon_duration: None,
+    };
+}
+
 impl WatchdogState {
+    /// Whether no priority has ever been paused in either direction.
+    pub fn is_untouched(&self) -> bool {
+        self.pause_times.is_untouched()
+    }
+
     /// Notes that `priority` no longer waits for an XON.
     pub fn end_wait(&mut self, priority: Priority) {
-        self.pause_times[priority.index()].on_credit_since = None;
+        self.pause_times[priority].on_credit_since = None;
     }
 
     pub fn forget_timed_xons(&mut self, priority: Priority) {
-        self.pause_times[priority.index()].timed_xons = 0;
+        self.pause_times[priority].timed_xons = 0;
     }
 }
 
@@ -107,7 +131,7 @@ impl Port {
 
     /// Since when `priority` has been waiting for an XON. A link credit ends a pause, but not this wait.
     fn waiting_since(&self, priority: Priority) -> Option<Time> {
-        let pause_times = &self.cold.watchdog.pause_times[priority.index()];
+        let pause_times = &self.cold.watchdog.pause_times[priority];
         pause_times.on_credit_since.or(self.paused_since(priority))
     }
 
@@ -116,7 +140,7 @@ impl Port {
     /// would never all be stuck at once.
     pub fn is_stuck(&self, priority: Priority, cx: &Context<'_>) -> bool {
         self.waiting_since(priority).is_some_and(|since| {
-            self.cold.watchdog.pause_times[priority.index()].is_continued
+            self.cold.watchdog.pause_times[priority].is_continued
                 || cx.now - since >= cx.fabric.settings.watchdog.stuck_after()
         })
     }
@@ -138,7 +162,7 @@ impl Port {
     ) {
         let since = self.waiting_since(priority);
         let can_be_in_cycle = self.can_be_in_cycle(priority);
-        let pause_times = &mut self.cold.watchdog.pause_times[priority.index()];
+        let pause_times = &mut self.cold.watchdog.pause_times[priority];
         pause_times.on_credit_since = since;
         if can_be_in_cycle && !std::mem::replace(&mut pause_times.has_cycle_check, true) {
             self.set_timer(cx.now, priority, Action::CheckCycle, timers);
@@ -152,7 +176,7 @@ impl Port {
         timers: &mut TimerQueue<PfcTimer>,
         cx: &Context<'_>,
     ) {
-        let pause_times = &mut self.cold.watchdog.pause_times[priority.index()];
+        let pause_times = &mut self.cold.watchdog.pause_times[priority];
         pause_times.has_cycle_check = pause_times.on_credit_since.is_some();
         if pause_times.has_cycle_check {
             self.send_probe(priority, cx);
@@ -169,16 +193,15 @@ impl Port {
     }
 
     pub(super) fn note_pause_begin(&mut self, priority: Priority, cx: &Context<'_>) {
-        let ended = self.cold.watchdog.pause_times[priority.index()].long_pause_ended.take();
-        self.cold.watchdog.pause_times[priority.index()].is_continued =
+        let ended = self.cold.watchdog.pause_times[priority].long_pause_ended.take();
+        self.cold.watchdog.pause_times[priority].is_continued =
             ended.is_some_and(|ended| cx.now <= self.end_of_grace(ended, cx));
     }
 
     pub(super) fn note_pause_end(&mut self, priority: Priority, since: Time, cx: &mut Context<'_>) {
         self.record_if_overrun(priority, since, cx);
         let was_long = cx.now - since >= cx.fabric.settings.watchdog.stuck_after();
-        self.cold.watchdog.pause_times[priority.index()].long_pause_ended =
-            was_long.then_some(cx.now);
+        self.cold.watchdog.pause_times[priority].long_pause_ended = was_long.then_some(cx.now);
     }
 
     /// Records, once for each pause, that the watchdog has not kept its bound.
@@ -187,8 +210,7 @@ impl Port {
         let is_overrun = cx.now.as_nanos() - since.as_nanos() > cx.fabric.promised_bound.as_nanos();
         if is_overrun
             && cx.fabric.settings.watchdog.enforces_bound()
-            && self.cold.watchdog.pause_times[priority.index()].overrun.replace(since)
-                != Some(since)
+            && self.cold.watchdog.pause_times[priority].overrun.replace(since) != Some(since)
         {
             self.record_step(WatchdogStep::Overrun, priority, since, cx);
         }
@@ -207,29 +229,29 @@ impl Port {
 
     /// Records that the watchdog lets the peer send, although this port has no room for it.
     pub fn record_release(&self, step: WatchdogStep, priority: Priority, cx: &mut Context<'_>) {
-        let since = self.cold.watchdog.pause_times[priority.index()].unreleased_since();
+        let since = self.cold.watchdog.pause_times[priority].unreleased_since();
         self.record_step(step, priority, since.unwrap_or(cx.now), cx);
     }
 
     /// When this port told its peer to stop, unless it has sent an XON since.
     pub(super) fn xoff_sent_at(&self, priority: Priority) -> Option<Time> {
-        self.cold.watchdog.pause_times[priority.index()].xoff_sent_at
+        self.cold.watchdog.pause_times[priority].xoff_sent_at
     }
 
     /// Counts the peer's pause from now, because a link credit releases it.
     pub(super) fn restart_pausing_clock(&mut self, priority: Priority, cx: &Context<'_>) {
-        self.cold.watchdog.pause_times[priority.index()].credited_at = cx.now;
+        self.cold.watchdog.pause_times[priority].credited_at = cx.now;
     }
 
     /// How many timed XONs the peer has had since the last ordinary one.
     pub fn timed_xons(&self, priority: Priority) -> u8 {
-        self.cold.watchdog.pause_times[priority.index()].timed_xons
+        self.cold.watchdog.pause_times[priority].timed_xons
     }
 
     /// Notes that the pause which began at `since` is part of a cycle, and returns whether that was
     /// not known before, of this pause or of a later one.
     pub fn note_cycle(&mut self, priority: Priority, since: Time) -> bool {
-        let in_cycle = &mut self.cold.watchdog.pause_times[priority.index()].in_cycle;
+        let in_cycle = &mut self.cold.watchdog.pause_times[priority].in_cycle;
         let is_news = *in_cycle < Some(since);
         *in_cycle = (*in_cycle).max(Some(since));
         is_news
@@ -239,14 +261,14 @@ impl Port {
     /// that the peer can send in that time, and for one frame more.
     pub fn send_timed_xon(&mut self, priority: Priority, time: Duration, cx: &mut Context<'_>) {
         self.record_release(WatchdogStep::TimedXon, priority, cx);
-        self.cold.watchdog.pause_times[priority.index()].timed_xons += 1;
+        self.cold.watchdog.pause_times[priority].timed_xons += 1;
         self.hold_xon_for(priority, time);
     }
 
     /// Sends an XON, and holds back the next XOFF for `time`.
     fn hold_xon_for(&mut self, priority: Priority, time: Duration) {
         self.cold.watchdog.xon_held.insert(priority);
-        self.cold.watchdog.pause_times[priority.index()].xon_duration = Some(time);
+        self.cold.watchdog.pause_times[priority].xon_duration = Some(time);
         self.queue_pfc_frame(PrioritySet::only(priority));
     }
 
@@ -269,7 +291,7 @@ impl Port {
             if !is_pause {
                 self.cold.credits.forget_request(priority);
             }
-            let pause_times = &mut self.cold.watchdog.pause_times[priority.index()];
+            let pause_times = &mut self.cold.watchdog.pause_times[priority];
             let xon_duration = pause_times.xon_duration.take();
             let was_pausing = pause_times.xoff_sent_at.is_some();
             pause_times.xoff_sent_at = is_pause.then(|| pause_times.xoff_sent_at.unwrap_or(cx.now));
@@ -296,7 +318,7 @@ impl Port {
         let two_frames = self.time_for(cx.fabric.largest_frame(), cx) * 2;
         let resumed = PrioritySet::ALL.without(self.pausing).without(self.cold.watchdog.xon_held);
         for priority in resumed.iter() {
-            let pause_times = self.cold.watchdog.pause_times[priority.index()];
+            let pause_times = self.cold.watchdog.pause_times[priority];
             if let (Some(xon_sent_at), None) = (pause_times.xon_sent_at, pause_times.xoff_sent_at)
                 && cx.now < xon_sent_at + two_frames
             {
@@ -315,7 +337,7 @@ impl Port {
         cx: &Context<'_>,
     ) -> Option<WatchdogRequest> {
         let settings = &cx.fabric.settings.watchdog;
-        let pause_times = &mut self.cold.watchdog.pause_times[priority.index()];
+        let pause_times = &mut self.cold.watchdog.pause_times[priority];
         pause_times.has_pausing_check = pause_times.xoff_sent_at.is_some();
         let due = pause_times.unreleased_since()? + settings.release_after();
         if cx.now < due {
@@ -338,7 +360,7 @@ impl Port {
         priority: Priority,
         cx: &Context<'_>,
     ) -> Option<WatchdogRequest> {
-        let since = self.cold.watchdog.pause_times[priority.index()].unreleased_since()?;
+        let since = self.cold.watchdog.pause_times[priority].unreleased_since()?;
         let is_overdue = self.xoff_wanted().contains(priority) && cx.now - since >= long;
         (is_overdue && self.may_release(cx)).then_some(WatchdogRequest::ReleasePeer)
     }
@@ -362,7 +384,7 @@ impl Port {
             return;
         }
         for priority in PrioritySet::ALL.iter() {
-            if self.cold.watchdog.pause_times[priority.index()].xoff_sent_at.is_none() {
+            if self.cold.watchdog.pause_times[priority].xoff_sent_at.is_none() {
                 continue;
             }
             if self.is_pausing(priority) {
@@ -382,7 +404,7 @@ impl Port {
         cx: &Context<'_>,
     ) {
         let settings = &cx.fabric.settings.watchdog;
-        let pause_times = &mut self.cold.watchdog.pause_times[priority.index()];
+        let pause_times = &mut self.cold.watchdog.pause_times[priority];
         if settings.is_on() && !std::mem::replace(&mut pause_times.has_pause_check, true) {
             self.set_timer(cx.now + settings.probe_period(), priority, Action::CheckPause, timers);
         }
@@ -397,7 +419,7 @@ impl Port {
         cx: &mut Context<'_>,
     ) -> Option<WatchdogRequest> {
         let settings = &cx.fabric.settings.watchdog;
-        self.cold.watchdog.pause_times[priority.index()].has_pause_check = false;
+        self.cold.watchdog.pause_times[priority].has_pause_check = false;
         if self.cold.watchdog.discarding.contains(priority) {
             self.check_discarding(priority, timers, cx);
         }
@@ -423,7 +445,7 @@ impl Port {
             next_check = if flushes { next_probe } else { deadline };
             self.send_probe(priority, cx);
         }
-        self.cold.watchdog.pause_times[priority.index()].has_pause_check = true;
+        self.cold.watchdog.pause_times[priority].has_pause_check = true;
         self.set_timer(next_check, priority, Action::CheckPause, timers);
         None
     }
@@ -448,7 +470,7 @@ impl Port {
     ) {
         // A real watchdog has only a timer, and cannot tell a storm from a cycle. The report
         // can, because the probes have reported a cycle already if this pause is part of one.
-        if self.cold.watchdog.pause_times[priority.index()].in_cycle != Some(port.since) {
+        if self.cold.watchdog.pause_times[priority].in_cycle != Some(port.since) {
             cx.record(Event::Watchdog { incident: Incident::Storm, priority, ports: vec![port] });
         }
         self.record_step(WatchdogStep::Flush, priority, port.since, cx);
@@ -482,7 +504,7 @@ impl Port {
         timers: &mut TimerQueue<PfcTimer>,
         cx: &mut Context<'_>,
     ) {
-        let xon_received_at = self.cold.pfc.xon_received_at[priority.index()];
+        let xon_received_at = self.cold.pfc.pauses[priority].xon_received_at;
         let is_restored = xon_received_at + cx.fabric.settings.watchdog.restoration() <= cx.now;
         if self.cold.pfc.paused_by_peer.contains(priority) || !is_restored {
             self.arm_pause_check(priority, timers, cx);

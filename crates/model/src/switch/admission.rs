@@ -24,8 +24,8 @@ impl Switch {
     ) {
         let settings = cx.fabric.switch_settings(cx.node);
         let (priority, size) = (packet.header.priority(), self.cells.taken_by(packet.header));
-        let mut open = self.queues.open((egress, priority));
-        let depth = open.queue.bytes();
+        let queue = self.queues.get_mut((egress, priority));
+        let depth = queue.bytes();
         let admission = if settings.queue_limit.is_some_and(|limit| depth + size > limit) {
             Admission::Refused
         } else if cx.fabric.settings.priorities.lossless.contains(priority) {
@@ -45,8 +45,8 @@ impl Switch {
         if admission == Admission::Refused {
             return self.enqueue_near_limits(ingress, egress, packet, cx);
         }
-        open.push(QueuedPacket::new(packet, ingress), size);
-        self.queue_monitor.observe((egress, priority), open.queue, cx);
+        queue.push(QueuedPacket::new(packet, ingress), size);
+        self.queue_monitor.observe((egress, priority), queue, cx);
         let link = &mut self.ports[egress.index()];
         link.backlog.insert(priority);
         self.schedule.wake_for_work(egress, link, cx.now);
@@ -150,11 +150,11 @@ impl Switch {
         cx: &Context<'_>,
     ) {
         let size = queued.size(cx.fabric.switch_settings(cx.node));
-        let mut open = self.queues.open(queue);
+        let open = self.queues.get_mut(queue);
         open.push(queued, size);
-        self.queue_monitor.observe(queue, open.queue, cx);
+        self.queue_monitor.observe(queue, open, cx);
         if is_over_limit {
-            self.queues.count_tail_over_limit(queue, size);
+            open.count_tail_over_limit(size);
         }
         self.ports[queue.0.index()].backlog.insert(queue.1);
     }

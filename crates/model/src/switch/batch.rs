@@ -86,6 +86,10 @@ impl Switch {
         if self.has_telemetry && entries.len() > self.ports.len() / 2 {
             self.transmitter.ecn_and_int.prefetch_rates();
         }
+        if !entries.is_empty() && self.load_balancer.is_reading_due(window.1) {
+            prefetch(&self.ports[..]);
+            self.load_balancer.prefetch_readings();
+        }
         let (keys, origin) = sorter.order(entries, window);
         if routes.len() < keys.len() {
             routes.resize(keys.len(), Route::UNKNOWN);
@@ -102,8 +106,7 @@ impl Switch {
             (Balance::Ecmp, Hash::Seeded) => self.look_up::<true>(entries, keys, routes, cx),
             _ => self.look_up::<false>(entries, keys, routes, cx),
         }
-        waiting().for_each(|queue| self.queues.prefetch_head(queue));
-        self.queues.prefetch_free_slots();
+        waiting().for_each(|queue| self.queues.get(queue).prefetch_ends());
         if self.has_telemetry {
             first(PREFETCH_AHEAD).for_each(InboxEntry::prefetch_telemetry);
         }

@@ -17,7 +17,7 @@ use super::load_balancer::LoadBalancer;
 use super::path_log::{Notes, PathLog, Visit};
 use super::port_priority_table::PgId;
 use super::queue_monitor::QueueMonitor;
-use super::queues::{Queue, QueuedPacket, Slots};
+use super::queues::{Queue, QueuedPacket};
 use super::router::Router;
 use super::schedule::{Group, Schedule};
 use super::tracked_table::Listing;
@@ -54,7 +54,6 @@ struct Express<'a, 'cx, const LOSSLESS: bool, const STAMPS: bool> {
     cells: Cells,
     queue_limit: Bytes,
     has_queue_limit: bool,
-    slots: &'a mut Slots,
     listing: Listing<'a>,
     buffer: BufferLane<'a>,
     schedule: &'a mut Schedule,
@@ -162,18 +161,14 @@ impl Switch {
     ) -> Group {
         let (mut express, Rows { ports, queues }) =
             Express::<LOSSLESS, STAMPS>::of(self, priority, cx);
-        let is_ordinary =
-            |port: PortId| express.can_drain(&ports[port.index()], &queues[port.index()]);
-        let declined = due.split_off_unless(is_ordinary);
-        // The ports take turns, so that each one's next slot has time to reach the cache.
-        while !due.is_empty() {
-            for port in due {
-                let link = &mut ports[port.index()];
-                express.send_head(port, link, &mut queues[port.index()]);
+        for port in due {
+            let (link, queue) = (&mut ports[port.index()], &mut queues[port.index()]);
+            if express.can_drain(link, queue) {
+                express.send_before(until, (port, link), queue);
                 express.schedule.note_next(&mut due, port, link.wake_time(), until);
             }
         }
-        declined
+        due
     }
 }
 
@@ -185,7 +180,7 @@ impl<'a, 'cx, const LOSSLESS: bool, const STAMPS: bool> Express<'a, 'cx, LOSSLES
         cx: &'a mut Context<'cx>,
     ) -> (Self, Rows<'a>) {
         let (settings, ports) = (cx.fabric.switch_settings(cx.node), &mut switch.ports[..]);
-        let (queues, listing, slots) = switch.queues.lane(priority, ports.len());
+        let (queues, listing) = switch.queues.row(priority, ports.len());
         let express = Self {
             priority,
             class: Class::ordinary(priority),
@@ -193,7 +188,6 @@ impl<'a, 'cx, const LOSSLESS: bool, const STAMPS: bool> Express<'a, 'cx, LOSSLES
             cells: switch.cells,
             queue_limit: settings.queue_limit.unwrap_or(Bytes(u64::MAX)),
             has_queue_limit: switch.has_queue_limit,
-            slots,
             listing,
             buffer: switch.buffer.lane(priority, ports.len(), settings),
             schedule: &mut switch.schedule,
@@ -241,10 +235,7 @@ impl<'a, 'cx, const LOSSLESS: bool, const STAMPS: bool> Express<'a, 'cx, LOSSLES
             if !self.can_drain(link, queue) {
                 return decline(entry);
             }
-            while {
-                self.send_head(egress, link, queue);
-                link.wake_time() < self.cx.now
-            } {}
+            self.send_before(self.cx.now, (egress, link), queue);
         }
         let (now, header) = (self.cx.now, entry.header());
         if link.is_idle_unpredictably(now) {
@@ -262,7 +253,12 @@ impl<'a, 'cx, const LOSSLESS: bool, const STAMPS: bool> Express<'a, 'cx, LOSSLES
         if admission == Admission::Refused {
             return decline(entry);
         }
-        let queued = QueuedPacket::charged_to((ingress, self.priority), entry.take_forwarded());
+        let queued = QueuedPacket {
+            packet: entry.take_forwarded(),
+            ingress,
+            charged_to: self.priority,
+            is_expedited: false,
+        };
         let has_set_timer = self.queue(queued, size, (egress, link), queue);
         self.log(header, (ingress, egress), (link, depth), notes);
         if admission == Admission::AtPeak
@@ -317,7 +313,7 @@ impl<'a, 'cx, const LOSSLESS: bool, const STAMPS: bool> Express<'a, 'cx, LOSSLES
         queue: &mut Queue,
     ) -> bool {
         self.listing.list(egress, queue);
-        queue.push(self.slots, queued, size);
+        queue.push(queued, size);
         link.backlog.insert(self.priority);
         self.schedule.wake_lazily(egress, link);
         self.monitor.observe((egress, self.priority), queue, self.cx)
@@ -329,15 +325,25 @@ impl<'a, 'cx, const LOSSLESS: bool, const STAMPS: bool> Express<'a, 'cx, LOSSLES
         link.is_plain_for(self.class) && link.has_only(self.priority) && queue.is_plain()
     }
 
+    /// Has a port that [can drain](Self::can_drain) send what is due before `until`, which is at least one packet.
+    #[inline(always)]
+    fn send_before(&mut self, until: Time, (port, link): (PortId, &mut Port), queue: &mut Queue) {
+        loop {
+            self.send_head(port, link, queue);
+            if link.wake_time() >= until {
+                break;
+            }
+        }
+    }
+
     /// Sends the packet at the head of a `queue`, as of the time at which its port became free.
     #[inline(always)]
     fn send_head(&mut self, port: PortId, link: &mut Port, queue: &mut Queue) {
-        let (at, QueuedPacket { packet, ingress, .. }) =
-            (link.free_at(), queue.take_head(self.slots));
+        let (at, QueuedPacket { packet, ingress, .. }) = (link.free_at(), queue.take_head());
         let size = self.cells.taken_by(packet.header);
         let depth = queue.shrink(size);
         if STAMPS {
-            queue.prefetch_data_at_head(self.slots);
+            queue.prefetch_for_stamps();
         }
         link.set_sole_backlog(self.priority, depth > Bytes::ZERO);
         self.send(packet, (port, link), depth, at);

@@ -90,7 +90,7 @@ impl Switch {
         );
         invariant!(self.path_log.iter().all(|log| log.fits(ports)), "its path log does not fit");
         self.buffer.check_structure(fabric, id)?;
-        self.queues.check_lists(ports, fabric.switch_settings(id))?;
+        self.queues.check_sums(ports, fabric.switch_settings(id))?;
         invariant!(
             self.schedule.is_consistent(&self.ports)
                 && self.pfc_timers.is_consistent()

@@ -72,6 +72,10 @@ impl LoadBalancer {
         self.grades.iter_mut().for_each(|grades| grades.forget_groups());
     }
 
+    pub fn prefetch_readings(&self) {
+        self.grades.iter().for_each(|grades| grades.prefetch());
+    }
+
     /// Takes a reading that [is due](Self::is_reading_due). All ports must have caught up.
     pub fn read_ports(&mut self, ports: &[Port], queues: &Queues, cx: &Context<'_>) {
         self.grades.iter_mut().for_each(|grades| grades.refresh(ports, queues, cx));

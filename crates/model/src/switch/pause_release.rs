@@ -147,7 +147,7 @@ impl Switch {
         let size = queued.size(cx.fabric.switch_settings(cx.node));
         self.buffer.add_expedited((queued.ingress, queued.charged_to), size);
         self.queues.push_expedited(queue, queued, size);
-        self.queue_monitor.observe(queue, self.queues.open(queue).queue, cx);
+        self.queue_monitor.observe(queue, self.queues.get_mut(queue), cx);
     }
 
     /// Goes on serving a PG whose link credit has been returned, or was lost with its link.

@@ -56,6 +56,10 @@ impl PortGrades {
         self.readings.len()
     }
 
+    pub fn prefetch(&self) {
+        crate::prefetch(&self.readings[..]);
+    }
+
     /// Whether the sampling period that includes `now` has no reading yet.
     pub fn is_stale(&self, now: Time) -> bool {
         self.expires <= now
@@ -70,6 +74,10 @@ impl PortGrades {
         for ((reading, link), port) in self.readings.iter_mut().zip(ports).zip(0..) {
             let sent = link.sent_bytes();
             let recently_sent = sent.saturating_sub(std::mem::replace(&mut reading.sent, sent));
+            if recently_sent == Bytes::ZERO && link.backlog.is_empty() && link.is_usable() {
+                reading.band = 0;
+                continue;
+            }
             let (mut queued, mut is_paused) = (Bytes::ZERO, false);
             for priority in link.backlog.iter() {
                 queued += queues.bytes((PortId(port), priority));

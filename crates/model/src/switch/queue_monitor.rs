@@ -71,7 +71,7 @@ impl QueueMonitor {
     pub fn sample(&mut self, queues: &mut Queues, cx: &mut Context<'_>) {
         let settings = &cx.fabric.settings.records;
         self.sampled.retain(|&id @ (port, priority)| {
-            let queue = queues.open(id).queue;
+            let queue = queues.get_mut(id);
             let bytes = queue.bytes();
             let peak = std::mem::replace(&mut queue.recent_peak, bytes);
             self.earlier_peaks[id] = self.earlier_peaks[id].max(peak);

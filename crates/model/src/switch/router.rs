@@ -26,13 +26,13 @@ pub(super) struct Router {
     /// When `installed` is next to be replaced by `current`.
     install_at: Time,
     /// The forwarding table for the fabric without any fault.
-    configured: Routes,
+    configured: Box<Routes>,
     /// The newest LSA from each switch, including this one.
     lsas: BTreeMap<NodeId, Lsa>,
     /// The forwarding table for the fabric as the LSAs describe it. It is computed when first
     /// needed.
-    current: Option<Routes>,
-    escape: Option<Routes>,
+    current: Option<Box<Routes>>,
+    escape: Option<Box<Routes>>,
     lsas_made: u64,
     random: Random,
 }
@@ -44,7 +44,7 @@ impl Router {
             installed: configured.clone(),
             revision: 0,
             install_at: Time::NEVER,
-            configured,
+            configured: Box::new(configured),
             lsas: BTreeMap::new(),
             current: None,
             escape: None,
@@ -83,7 +83,7 @@ impl Router {
             return self.configured.ports_to(host, topology);
         }
         let build = || Routes::up_down(cx.node, topology, &outages(&self.lsas, topology));
-        self.escape.get_or_insert_with(build).ports_to(host, topology)
+        self.escape.get_or_insert_with(|| Box::new(build())).ports_to(host, topology)
     }
 
     /// Whether the newest LSAs show a path to `host`, or to the one switch that it is attached to.
@@ -143,7 +143,7 @@ impl Router {
         self.current = None;
         self.escape = None;
         self.install_at = Time::NEVER;
-        self.installed = self.configured.clone();
+        self.installed = Routes::clone(&self.configured);
         self.revision += 1;
     }
 
@@ -154,7 +154,7 @@ impl Router {
     fn current(&mut self, cx: &Context<'_>) -> &Routes {
         let topology = &cx.fabric.topology;
         let build = || Routes::around(cx.node, topology, &outages(&self.lsas, topology));
-        self.current.get_or_insert_with(build)
+        self.current.get_or_insert_with(|| Box::new(build()))
     }
 }
 

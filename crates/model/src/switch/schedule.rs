@@ -148,14 +148,6 @@ impl Group {
     pub fn is_empty(self) -> bool {
         self.bits == 0
     }
-
-    /// Removes and returns the ports for which `stays` is false.
-    #[inline(always)]
-    pub fn split_off_unless(&mut self, stays: impl Fn(PortId) -> bool) -> Self {
-        let bits = self.into_iter().filter(|&port| !stays(port)).map(bit_of).sum();
-        self.bits -= bits;
-        Self { number: self.number, bits }
-    }
 }
 
 impl IntoIterator for Group {

@@ -67,11 +67,11 @@ impl<T: Tracked> TrackedTable<T> {
     #[inline(always)]
     pub fn check_in_use(
         &mut self,
-        mut check: impl FnMut(PortPriority, &T) -> Result<bool, String>,
+        mut check: impl FnMut(PortPriority, &mut T) -> Result<bool, String>,
     ) -> Checked {
         for index in (0..self.in_use.len()).rev() {
             let cell_id = self.in_use[index];
-            if !check(cell_id, &self.cells[cell_id])? {
+            if !check(cell_id, &mut self.cells[cell_id])? {
                 *self.cells[cell_id].is_listed() = false;
                 self.in_use.swap_remove(index);
             }

@@ -6,7 +6,7 @@
 
 use smallvec::SmallVec;
 
-use super::{NONE, Queues};
+use super::Queues;
 use crate::ids::PortId;
 use crate::switch::port_priority_table::{PgId, QueueId};
 
@@ -16,9 +16,7 @@ pub(super) type Censuses = Vec<Census>;
 /// The packets at the front of one queue that have been counted.
 #[derive(Debug, Clone, Default)]
 pub(super) struct Census {
-    total: u32,
-    /// The slot of the last of them, if there are any.
-    last: u32,
+    total: usize,
     by_ingress: Vec<u32>,
 }
 
@@ -39,7 +37,7 @@ impl Queues {
         for index in 0..self.queues.in_use().len() {
             let queue = self.queues.in_use()[index];
             if queue.1 == priority
-                && self.queues[queue].head != NONE
+                && !self.queues[queue].packets.is_empty()
                 && self.count_all(queue).get(ingress.index()).is_some_and(|&count| count > 0)
             {
                 ports.push(queue.0);
@@ -56,46 +54,32 @@ impl Queues {
             self.censuses.resize(position + 1, Census::default());
         }
         let (census, queue) = (&mut self.censuses[position], self.queues.occupied(egress));
-        if !std::mem::replace(&mut queue.is_counted, true) {
-            census.add(self.slots[queue.head].ingress);
-            census.last = queue.head;
-        }
-        while census.last != queue.tail {
-            census.last = self.slots[census.last].next;
-            census.add(self.slots[census.last].ingress);
-        }
+        queue.is_counted = true;
+        queue.packets.range(census.total..).for_each(|queued| census.add(queued.ingress));
         &census.by_ingress
     }
 
     /// Returns the census of a queue, if it includes the packet that has so many others before it.
-    fn census_with(&mut self, egress: QueueId, position: u32) -> Option<&mut Census> {
+    fn census_with(&mut self, egress: QueueId, position: usize) -> Option<&mut Census> {
         self.censuses.get_mut(self.queues.position(egress)).filter(|it| position < it.total)
     }
 
     /// Counts a packet from `ingress` that is put at this `position` of a queue, if it goes ahead of a
     /// counted one.
-    pub(super) fn count_inserted(&mut self, egress: QueueId, position: u32, ingress: PortId) {
+    pub(super) fn count_inserted(&mut self, egress: QueueId, position: usize, ingress: PortId) {
         if let Some(census) = self.census_with(egress, position) {
             census.add(ingress);
         }
     }
 
-    /// Stops counting a packet from `ingress` that has left this `position` of a queue, behind the slot
-    /// `before`.
+    /// Stops counting a packet from `ingress` that has left this `position` of a queue.
     #[inline(never)]
-    pub(super) fn count_removed(
-        &mut self,
-        egress: QueueId,
-        position: u32,
-        before: u32,
-        ingress: PortId,
-    ) {
+    pub(super) fn count_removed(&mut self, egress: QueueId, position: usize, ingress: PortId) {
         let Some(census) = self.census_with(egress, position) else { return };
         census.by_ingress[ingress.index()] -= 1;
         census.total -= 1;
-        if position == census.total {
-            census.last = before;
-            self.queues.occupied(egress).is_counted = position > 0;
+        if census.total == 0 {
+            self.queues.occupied(egress).is_counted = false;
         }
     }
 }
@@ -119,7 +103,7 @@ mod tests {
             let [pg, queue] = [0; 2].map(|_| (PortId(random.below(3) as u16), Priority::ROCE));
             let queued = QueuedPacket::new(Box::new(packet(Kind::Data, (0, 1), 0)).into(), pg.0);
             match random.below(10) {
-                0..3 => queues.open(queue).push(queued, size),
+                0..3 => queues.get_mut(queue).push(queued, size),
                 3 => queues.push_expedited(queue, queued, size),
                 4 => _ = queues.remove_oldest(queue, pg, size * 2, settings),
                 5..8 if queues.iter(queue).next().is_some() => _ = queues.pop(queue, settings),
