@@ -1,4 +1,4 @@
-//! Draws the halls of a corpus, in sets of 20.
+//! Draws the halls of a corpus, in sets. Two sets of 20 light halls are followed by two of 6 heavy ones, and so on.
 //!
 //! The traits that matter most, such as the fabric and the fault, are dealt from a shuffled deck, so that every set
 //! has each of them equally often. The rest is drawn for each hall.
@@ -13,24 +13,60 @@ use fabric_model::random::Random;
 use crate::Error;
 use crate::fluid::draw::{Dice, VARIANTS, is_accepted};
 
-/// How many servers of 8 GPUs each hall of a set has. The largest come first, so that their runs start first.
-const SERVERS: [u64; 20] =
-    [128, 96, 64, 64, 64, 48, 48, 32, 32, 32, 32, 32, 24, 24, 24, 16, 16, 16, 16, 16];
+/// The choices in which light and heavy sets differ.
+struct Weight {
+    /// How many servers of 8 GPUs each hall has. The largest come first, so that their runs start first.
+    servers: &'static [u64],
+    /// About how many GB the loads of each of those halls send over the network. They set what a set costs.
+    gigabytes: &'static [f64],
+    schemes: &'static [&'static [&'static str]],
+    hardware: &'static [(&'static str, u64, &'static str)],
+    timeouts: &'static [&'static str],
+    faults: &'static [Fault],
+    /// The loads last one of these times as long as the NICs need for their bytes.
+    idleness: [f64; 3],
+}
 
-/// About how many GB the loads of each of those halls send over the network. They set what a set costs.
-const GIGABYTES: [f64; 20] = [
-    206.8, 171.6, 136.4, 70.0, 70.0, 60.0, 60.0, 50.0, 50.0, 50.0, 50.0, 50.0, 45.0, 45.0, 45.0,
-    40.0, 40.0, 40.0, 40.0, 80.0,
-];
+const LIGHT: Weight = Weight {
+    servers: &[128, 96, 64, 64, 64, 48, 48, 32, 32, 32, 32, 32, 24, 24, 24, 16, 16, 16, 16, 16],
+    gigabytes: &[
+        206.8, 171.6, 136.4, 70.0, 70.0, 60.0, 60.0, 50.0, 50.0, 50.0, 50.0, 50.0, 45.0, 45.0,
+        45.0, 40.0, 40.0, 40.0, 40.0, 80.0,
+    ],
+    schemes: &PAIRS_OF_SCHEMES,
+    hardware: &HARDWARE,
+    timeouts: &TIMEOUTS,
+    faults: &FAULTS,
+    idleness: [4.0, 6.0, 10.0],
+};
+
+/// These halls send about ten times as much for each server, mostly over slower links, so their congestion lasts. They
+/// keep NCCL's timeout of 4.3 s, and their faults tend to make a job wait for it.
+const HEAVY: Weight = Weight {
+    servers: &[32, 24, 16, 16, 16, 16],
+    gigabytes: &[600.0, 500.0, 450.0, 450.0, 450.0, 450.0],
+    schemes: &[&["dcqcn"], &["hpcc"], &["dcqcn"], &["sprayed"], &["dcqcn"], &["trimmed"]],
+    hardware: HARDWARE.split_at(6).0,
+    timeouts: &[""],
+    faults: &[
+        Fault::None,
+        Fault::None,
+        Fault::SeveralLinksDown,
+        Fault::FlappingLink,
+        Fault::SpineCrash,
+        Fault::HostCutOff,
+    ],
+    idleness: [2.0, 3.0, 4.0],
+};
 
 /// Dealt to 20 halls, these give each scheme to 10.
-const PAIRS_OF_SCHEMES: [[&str; 2]; 6] = [
-    ["dcqcn", "hpcc"],
-    ["sprayed", "trimmed"],
-    ["dcqcn", "sprayed"],
-    ["hpcc", "trimmed"],
-    ["dcqcn", "trimmed"],
-    ["hpcc", "sprayed"],
+const PAIRS_OF_SCHEMES: [&[&str]; 6] = [
+    &["dcqcn", "hpcc"],
+    &["sprayed", "trimmed"],
+    &["dcqcn", "sprayed"],
+    &["hpcc", "trimmed"],
+    &["dcqcn", "trimmed"],
+    &["hpcc", "sprayed"],
 ];
 
 /// A GPU, the rate of its NIC in Gb/s, and a switch chip of its time.
@@ -106,8 +142,8 @@ const MEBIBYTE: f64 = (1 << 20) as f64;
 /// Writes the halls of one `set`, counted from 1, to the `folder`. A file that is already there is kept.
 pub fn draw(folder: &Path, set: u64) -> Result<(), Error> {
     fabric_durable::create_dir_all(folder).map_err(|it| Error::Write(folder.to_owned(), it))?;
-    for index in 0..SERVERS.len() {
-        let number = (set - 1) * SERVERS.len() as u64 + index as u64 + 1;
+    for index in 0..Weight::of(set).servers.len() {
+        let number = (set - 1) * LIGHT.servers.len() as u64 + index as u64 + 1;
         let path = folder.join(format!("hall-{number:02}.toml"));
         if !path.exists() {
             let toml = Hall::new(set, index, number).toml();
@@ -118,8 +154,15 @@ pub fn draw(folder: &Path, set: u64) -> Result<(), Error> {
     Ok(())
 }
 
+impl Weight {
+    fn of(set: u64) -> &'static Self {
+        if (set - 1) % 4 < 2 { &LIGHT } else { &HEAVY }
+    }
+}
+
 struct Hall {
     set: u64,
+    weight: &'static Weight,
     /// Its place in the set.
     index: usize,
     number: u64,
@@ -135,21 +178,22 @@ struct Hall {
 
 impl Hall {
     fn new(set: u64, index: usize, number: u64) -> Self {
-        let (dice, servers) = (Dice(Random::new(number, "hall", 0)), SERVERS[index]);
-        let bytes = GIGABYTES[index] * 1e9;
-        Self { set, index, number, dice, servers, gbps: 0, bytes, duration_ms: 0.0 }
+        let (dice, weight) = (Dice(Random::new(number, "hall", 0)), Weight::of(set));
+        let (servers, bytes) = (weight.servers[index], weight.gigabytes[index] * 1e9);
+        Self { set, weight, index, number, dice, servers, gbps: 0, bytes, duration_ms: 0.0 }
     }
 
     /// Returns this hall's card from a deck that repeats the `choices`, and is shuffled for each set and `purpose`.
     fn deal<T: Copy>(&self, purpose: &str, choices: &[T]) -> T {
-        let mut deck = Vec::from_iter(choices.iter().cycle().take(SERVERS.len()));
+        let cards = self.weight.servers.len().max(choices.len());
+        let mut deck = Vec::from_iter(choices.iter().cycle().take(cards));
         Random::new(self.set, purpose, 0).shuffle(&mut deck);
         *deck[self.index]
     }
 
     fn toml(mut self) -> String {
         let mut toml = self.accepted("", Self::without_faults);
-        let fault = self.deal("fault", &FAULTS);
+        let fault = self.deal("fault", self.weight.faults);
         let count = match fault {
             Fault::None => 0,
             Fault::SeveralLinksDown => 6,
@@ -168,12 +212,12 @@ impl Hall {
     }
 
     fn without_faults(&mut self) -> String {
-        let (gpu, nic_gbps, chip) = self.deal("hardware", &HARDWARE);
+        let (gpu, nic_gbps, chip) = self.deal("hardware", self.weight.hardware);
         let (fabric, planes) = self.deal("fabric", &FABRICS);
         self.gbps = nic_gbps / planes;
         let busy_ms = self.bytes / self.servers as f64 / nic_gbps as f64 / 1e6;
         let least_ms = MIN_DURATION_MS * self.dice.one_of([1.0, 1.0, 1.25, 1.75]);
-        self.duration_ms = (busy_ms * self.dice.one_of([4.0, 6.0, 10.0])).max(least_ms);
+        self.duration_ms = (busy_ms * self.dice.one_of(self.weight.idleness)).max(least_ms);
 
         let (number, servers) = (self.number, self.servers);
         let storage_hosts = (servers / self.dice.one_of([2, 4])).clamp(8, 48);
@@ -190,10 +234,10 @@ impl Hall {
              loader.read_p99 = \"under 100s\"\ncache.paused_share = \"at most 100%\"\n\
              overflow = \"none\"\ndeadlocks = \"none\"\nundelivered = \"none\"\n{VARIANTS}",
             self.set,
-            self.deal("schemes", &PAIRS_OF_SCHEMES),
+            self.deal("schemes", self.weight.schemes),
             self.dice.one_of(["own-leaves", "own-leaves", "shared-leaves", "own-network"]),
             self.dice.one_of([25, 100]),
-            self.deal("timeouts", &TIMEOUTS),
+            self.deal("timeouts", self.weight.timeouts),
             self.dice.one_of(["", "", "", "nccl.ib_qps_per_connection = 4\n"]),
             if has_checkpoint { "dense-checkpoint.write_max = \"under 100s\"\n" } else { "" },
             if has_experts { "experts.iteration_time = \"under 100s\"\n" } else { "" },
@@ -357,7 +401,7 @@ impl Hall {
     }
 
     fn cache(&mut self, hosts: u64, share: f64) -> String {
-        let nic_gbps = self.deal("hardware", &HARDWARE).1;
+        let nic_gbps = self.deal("hardware", self.weight.hardware).1;
         let capacity = (hosts * nic_gbps) as f64 / 8.0 * 1e6 * self.duration_ms;
         format!(
             "\n[[background]]\ntag = \"cache\"\nhosts = {hosts}\nplacement = \"scheduler\"\nsizes = {}\n\
