@@ -15,6 +15,7 @@ pub mod by_load;
 pub mod collective_choices;
 mod comparable;
 mod congestion;
+mod corrections;
 mod counters;
 mod description;
 mod detours;

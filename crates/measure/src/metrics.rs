@@ -7,6 +7,7 @@ use fabric_scenario::{Metric, MetricKey, Unit};
 use serde::{Deserialize, Serialize};
 use thousands::Separable;
 
+use crate::corrections::Corrections;
 use crate::lost_operations::{lost_by_tag, lost_checkpoints};
 use crate::operations::Operations;
 use crate::provenance::{Figure, note_queues_at_limit};
@@ -88,8 +89,8 @@ impl Measures {
             || parallel::join(traffic, || parallel::join(operations, slowdowns)),
             || parallel::join(|| parallel::join(congestion, jobs), paused),
         );
-        let (operations, congestion) = (operations?, congestion?);
-        let mut traffic = traffic?.with_operations(&operations, run.status);
+        let (operations, mut congestion) = (operations?, congestion?);
+        let mut traffic = traffic?.with_operations(&operations, run);
         let mut of_loads =
             by_load::of_messages(run, (&operations, &slowdowns?), fabric, host_groups, tags);
         let jobs = jobs?;
@@ -123,6 +124,8 @@ impl Measures {
         note_queues_at_limit(&mut sources, congestion.lossless_queues_at_limit);
         let metrics = crate::estimates::apply(run, metrics, &mut sources);
         crate::provenance::note_untested_cycles(&mut sources, run);
+        traffic.correct_throughputs(run);
+        Corrections { run, tag: None }.correct_peaks(&mut congestion);
         Ok(Self { metrics, sources, traffic, congestion, jobs })
     }
 }

@@ -1,5 +1,7 @@
 //! Fitting text to a terminal.
 
+use std::ops::Range;
+
 use comfy_table::{ContentArrangement, Table, presets};
 use itertools::Itertools;
 
@@ -62,6 +64,23 @@ pub fn aligned<'a>(rows: impl Iterator<Item = &'a [String]> + Clone) -> Vec<Stri
         cells.join("   ").trim_end().to_owned()
     };
     rows.clone().map(line).collect()
+}
+
+/// Does as [`aligned`], in as many blocks as it takes to fit a terminal. Each repeats the first column, and an empty line
+/// parts them.
+pub fn aligned_in_blocks(rows: &[Vec<String>]) -> Vec<String> {
+    let block = |columns: Range<usize>| {
+        let part = |row: &Vec<String>| [&row[..1], &row[columns.clone()]].concat();
+        aligned(Vec::from_iter(rows.iter().map(part)).iter().map(Vec::as_slice))
+    };
+    let (mut blocks, mut from, count) = (Vec::new(), 1, rows.first().map_or(0, Vec::len));
+    while from < count {
+        let fits = |&until: &usize| block(from..until).iter().all(|line| width(line) <= WIDTH);
+        let until = (from + 2..=count).take_while(fits).last().unwrap_or(from + 1);
+        blocks.push(block(from..until));
+        from = until;
+    }
+    blocks.join(&String::new())
 }
 
 /// `text` up to its first full stop.

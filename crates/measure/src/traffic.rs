@@ -8,18 +8,19 @@ use std::sync::Arc;
 
 use fabric_model::Fabric;
 use fabric_records::{
-    Error, Load, LoadKind, MessageRow, OperationRow, Records, Row, Status, Summary, parallel,
+    Error, Load, LoadKind, MessageRow, OperationRow, Records, Row, Summary, parallel,
 };
 
 use super::incast::fairnesses;
 use super::operations::{Operation, Operations};
 use super::throughput::{self, Throughput};
-use crate::Samples;
+use crate::corrections::Corrections;
 use crate::loads::Loads;
 use crate::phrases::counted;
 use crate::slowdowns;
 use crate::slowdowns::SizeClass;
 use crate::units::{Fairness, GigabytesPerSecond, Nanos, Slowdown};
+use crate::{Metric, Samples};
 
 /// How the load fared, in one run or pooled over several.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -107,8 +108,7 @@ impl Traffic {
         fabric: Option<&Fabric>,
     ) -> Result<Self, Error> {
         let operations = Operations::by_load(summary, records, fabric)?;
-        let mut all =
-            Self::of_messages(summary, records)?.with_operations(&operations, summary.status);
+        let mut all = Self::of_messages(summary, records)?.with_operations(&operations, summary);
         if summary.lacks_rows_of(OperationRow::TABLE) {
             return Ok(all);
         }
@@ -146,12 +146,19 @@ impl Traffic {
     pub(crate) fn with_operations(
         mut self,
         loads: &[(&Load, Vec<Operation>)],
-        status: Status,
+        run: &Summary,
     ) -> Self {
         for (load, operations) in loads {
-            self.add_operations(&load.kind, operations, status);
+            self.add_operations(load, operations, run);
         }
         self
+    }
+
+    /// Gives each tag the throughput that the windows of a sampled `run` have found. The metrics are taken before this.
+    pub(crate) fn correct_throughputs(&mut self, run: &Summary) {
+        for (tag, throughput) in &mut self.throughput {
+            throughput.busy.0 /= Corrections::of_load(run, tag).factor(Metric::Throughput);
+        }
     }
 
     /// Takes in another run's figures.
@@ -184,14 +191,20 @@ impl Traffic {
         Some(rate("victim")? / rate("control").filter(|&rate| rate > 0.0)?)
     }
 
-    fn add_operations(&mut self, kind: &LoadKind, operations: &[Operation], status: Status) {
-        let times = operations.iter().filter_map(|operation| operation.time(status));
+    fn add_operations(&mut self, load: &Load, operations: &[Operation], run: &Summary) {
+        use Metric::*;
+        let (kind, corrections) = (&load.kind, Corrections::of_load(run, &load.tag));
+        let mut times = Vec::from_iter(operations.iter().filter_map(|it| it.time(run.status)));
         match kind {
             LoadKind::Reads => {
+                corrections.correct_operations(&mut times, [ReadP50, ReadP99, ReadMax]);
                 self.read_time.add(times);
                 self.fairness.add(operations.iter().filter_map(Operation::fairness));
             }
-            LoadKind::Writes => self.write_time.add(times),
+            LoadKind::Writes => {
+                corrections.correct_operations(&mut times, [WriteP50, WriteP99, WriteMax]);
+                self.write_time.add(times);
+            }
             LoadKind::Collective { algorithm, bytes, bus_factor, nccl, .. } => {
                 let Some(series) = Series::of(kind) else { return };
                 let sizes = self.collectives.entry(series).or_default();
@@ -204,7 +217,8 @@ impl Traffic {
                         counted(it.channels.into(), "channel")
                     )
                 }));
-                collective.add(*bytes, times);
+                corrections.correct_collectives(&mut times);
+                collective.add(*bytes, times.into_iter());
             }
             LoadKind::Job { .. } | LoadKind::Background | LoadKind::Flows => {}
         }

@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 
 use fabric_measure::phrases::listed;
-use fabric_measure::text::{aligned, paragraph, printable};
+use fabric_measure::text::{aligned_in_blocks, paragraph, printable};
 use fabric_measure::units::Plain;
 use fabric_scenario::{Bill, BillTotals, PriceKey};
 use serde::Serialize;
 use thousands::Separable;
 
 use crate::scheme_words::caveats;
-use crate::{FailureCost, SchemeResult, Verdict, estimates_sentence};
+use crate::{Assessment, FailureCost, SchemeResult, Verdict, estimates_sentence};
 
 /// One fabric, and how its schemes fared.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -79,6 +79,10 @@ impl Design {
     fn result(&self) -> &SchemeResult {
         let found = self.verdict.schemes.iter().find(|it| it.scheme == self.scheme);
         found.expect("the scheme was chosen from the verdict")
+    }
+
+    fn assessment_of(&self, asked: &Assessment) -> Option<&Assessment> {
+        self.result().requirements.iter().find(|own| own.title() == asked.title())
     }
 
     /// Whether it does not pass, although some scheme has failed nothing.
@@ -180,11 +184,12 @@ impl DesignVerdict {
         });
         for asked in self.designs.first().into_iter().flat_map(|it| &it.result().requirements) {
             add(&format!("  {}", asked.title()), &|it, _| {
-                let own =
-                    it.result().requirements.iter().find(|own| own.title() == asked.title())?;
-                let figure = own.figure()?;
-                let basis = own.basis_in_words().map(|it| format!(" ({it})")).unwrap_or_default();
-                Some(format!("{} {figure}{basis}", own.status.word()))
+                let own = it.assessment_of(asked)?;
+                Some(format!("{} {}", own.status.word(), own.figure()?))
+            });
+            add("", &|it, _| {
+                let source = &it.assessment_of(asked)?.source;
+                Some(format!("({})", source.basis_in_words(asked.requirement.metric)?))
             });
         }
         add("Switches", &|_, sum| Some(sum.switches.separate_with_commas()));
@@ -203,7 +208,7 @@ impl DesignVerdict {
 
     /// Returns the answer, the table and the notes for a terminal, with no final newline.
     pub fn text(&self) -> String {
-        let table = aligned(self.table().iter().map(Vec::as_slice)).join("\n");
+        let table = aligned_in_blocks(&self.table()).join("\n");
         let notes = Vec::from_iter(self.notes.iter().map(|it| paragraph(&format!("Note: {it}"))));
         let answer = paragraph(&format!("Verdict: {}", self.answer));
         [answer, table, notes.join("\n")].join("\n\n").trim_end().to_owned()

@@ -7,13 +7,13 @@ use fabric_explain::{Diagnoses, Explanation, Incast, Inquiry, IterationEnds, Rer
 use fabric_measure::metrics::Measures;
 use fabric_measure::timeline::Timeline;
 use fabric_measure::{
-    Congestion, CounterTotal, Counters, JobIterations, MetricKey, Metrics, Provenances, Setup,
-    Traffic, Unit, has_records, show, unless_read_failed,
+    Congestion, CounterTotal, Counters, JobIterations, Metric, MetricKey, Metrics, Provenances,
+    Setup, Traffic, Unit, has_records, show, unless_read_failed,
 };
 use fabric_records::{Error, Records, Run, Summary, parallel};
 
 use crate::expected_timeouts::Timeouts;
-use crate::{ShownFigure, Termination, with_sign};
+use crate::{ShownFigure, Termination, is_estimate, with_sign};
 
 /// Finds a run's setup.
 pub type SetupOf<'a> = dyn Fn(&Run) -> Result<Setup, fabric_scenario::Error> + Sync + 'a;
@@ -119,6 +119,7 @@ impl AnalysedRun {
             explained?;
         let timeouts =
             setup.as_ref().map_or(Ok(None), |it| Timeouts::of(&it.fabric, &jobs, records))?;
+        let jobs = jobs.into_iter().map(|job| job.corrected(&summary)).collect();
         rayon::spawn(|| drop(owned));
         let has_failure = setup.as_ref().is_ok_and(|it| it.fabric.failures.is_some());
         let uses_reruns = has_failure || !inquiries.is_empty();
@@ -166,9 +167,15 @@ impl Variant {
         Some(ShownFigure::of(key.metric, figure, run.sources.get(key)))
     }
 
-    /// Whether the tables of any of its runs are the fluid model's. A sampled run's windows correct only its metrics.
+    /// Whether the tables of any of its runs are the fluid model's. The windows of a sampled run correct its times,
+    /// bandwidths and peaks, but not what happened when or where.
     pub fn has_fluid_tables(&self) -> bool {
         self.measured().any(|(run, _)| !run.basis().is_packet())
+    }
+
+    /// Whether the figure of a `metric` is an estimate in any of its runs.
+    pub fn has_estimate(&self, metric: Metric) -> bool {
+        self.seeds.iter().any(|run| run.sources.get(&metric.into()).is_some_and(is_estimate))
     }
 
     /// Whether `until` stopped any of its runs.

@@ -27,6 +27,7 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use super::worst::WorstLoads;
+use crate::corrections::Corrections;
 use crate::samples::is_maximum;
 use crate::{Figure, Metric, Provenance, Samples};
 use critical_path::PathWalks;
@@ -168,6 +169,19 @@ impl JobIterations {
             }
         });
         Ok(jobs.collect())
+    }
+
+    /// Gives the job the times that the windows of a sampled `run` have found. Its spans and steps stay those of the
+    /// run's tables.
+    pub fn corrected(mut self, run: &Summary) -> Self {
+        if let Some(mean) = &mut self.mean {
+            Corrections::of_load(run, &self.load.tag).correct_iteration(mean);
+        }
+        let checkpoints = self.load.checkpoints();
+        if let Some((time, checkpoints)) = self.checkpoint_time_ns.as_mut().zip(checkpoints) {
+            time.0 *= Corrections::of_load(run, &checkpoints.writes.tag).factor(Metric::WriteMax);
+        }
+        self
     }
 
     /// The tags of the job's messages, one for each kind of traffic.

@@ -7,8 +7,18 @@ use maud::{Markup, html};
 
 use super::scorecard::{MAX_COLUMNS, best_first};
 
+/// What the windows of a sampled run have done to a section.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Windows {
+    /// Its times and bandwidths agree with the run's metrics.
+    HaveCorrected,
+    /// It shows what happened when or where, which only the fluid model knows of the whole run.
+    HaveLeft,
+}
+
 /// The section shows what these `metrics` are taken from, so their estimates are given beside it.
-pub fn above(comparison: &Comparison, metrics: &[Metric]) -> Markup {
+pub fn above(comparison: &Comparison, metrics: &[Metric], windows: Windows) -> Markup {
+    let has_windows = comparison.summaries().any(|run| run.sampling.is_some());
     let those_that = |test: fn(&Variant) -> bool| {
         let names = comparison.variants.iter().filter(|it| test(it)).map(|it| &it.scheme);
         let is_all = comparison.variants.iter().all(test);
@@ -17,7 +27,9 @@ pub fn above(comparison: &Comparison, metrics: &[Metric]) -> Markup {
     html! {
         @if let Some(for_some) = those_that(Variant::has_fluid_tables) {
             aside.fluid {
-                "This section is drawn from the fluid model" (for_some) ", and no packets have corrected it. "
+                "This section is drawn from the fluid model" (for_some)
+                @if has_windows && windows == Windows::HaveCorrected { ", with the corrections of the windows. " }
+                @else { ", and no packets have corrected it. " }
                 @for &metric in metrics { (estimates(comparison, metric.into()).unwrap_or_default()) }
             }
         }

@@ -68,15 +68,19 @@ pub fn html(comparison: &Comparison) -> String {
         limits: Limits::of(comparison),
     };
     let title = comparison.summaries().next().map_or("", |run| &run.scenario);
-    let from_tables = |section: Option<Section>, metrics: &[Metric]| {
+    let with_caveats = |section: Option<Section>, metrics: &[Metric], windows| {
         section.map(|it| Section {
-            content: html! { (caveats::above(comparison, metrics)) (it.content) },
+            content: html! { (caveats::above(comparison, metrics, windows)) (it.content) },
             ..it
         })
     };
+    let corrected =
+        |it, metrics: &[Metric]| with_caveats(it, metrics, caveats::Windows::HaveCorrected);
+    let from_tables =
+        |it, metrics: &[Metric]| with_caveats(it, metrics, caveats::Windows::HaveLeft);
     let sections = [
-        from_tables(iterations::section(comparison), &[Metric::IterationTime]),
-        from_tables(plots::speed(comparison), &[Metric::ReadP99, Metric::BusBandwidth]),
+        corrected(iterations::section(comparison), &[Metric::IterationTime]),
+        corrected(plots::speed(comparison), &[Metric::ReadP99, Metric::BusBandwidth]),
         from_tables(pause_map::section(comparison), &[Metric::PeakQueue]),
         from_tables(plots::queues(comparison), &[Metric::PeakQueue]),
         from_tables(backoffs::section(comparison), &[]),

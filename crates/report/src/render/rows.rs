@@ -5,7 +5,7 @@ use std::fmt::Display;
 
 use fabric_measure::Metric;
 use fabric_records::Summary;
-use fabric_verdict::{AnalysedRun, Variant};
+use fabric_verdict::{AnalysedRun, Variant, with_sign};
 use thousands::Separable;
 
 pub struct Row {
@@ -32,7 +32,8 @@ impl<'a> Section<'a> {
     }
 
     /// Adds a row that rests on the same reads, iterations or messages as this `metric`. If `until` stopped a run
-    /// before they had ended, they have no figure, although they count as never finished.
+    /// before they had ended, they have no figure, although they count as never finished. If the metric is an estimate,
+    /// so is the row.
     pub fn of_load<T: Display>(
         &mut self,
         label: impl Display,
@@ -44,9 +45,27 @@ impl<'a> Section<'a> {
         };
         self.row(label, |variant| {
             let is_cut_short = variant.was_stopped() && variant.seeds.iter().any(is_unfinished);
-            figure(variant)
-                .map(|it| if is_cut_short { "unfinished".to_owned() } else { it.to_string() })
+            let is_estimate =
+                variant.has_estimate(metric) && !variant.seeds.iter().any(is_unfinished);
+            figure(variant).map(|it| match is_cut_short {
+                true => "unfinished".to_owned(),
+                false => with_sign(it.to_string(), is_estimate),
+            })
         });
+    }
+
+    /// Adds a row for a `metric` that is a count, summed over the seeds.
+    pub(super) fn count(&mut self, label: impl Display, metric: Metric) {
+        self.of_load(label, metric, |variant| {
+            Some(count_of(variant, metric).separate_with_commas())
+        });
+    }
+
+    /// The same, unless it is zero in every column.
+    pub(super) fn count_if_any(&mut self, label: impl Display, metric: Metric) {
+        if self.variants.iter().any(|variant| count_of(variant, metric) > 0) {
+            self.count(label, metric);
+        }
     }
 
     /// Adds a row for a count in the summary.
@@ -68,6 +87,10 @@ impl<'a> Section<'a> {
     ) -> BTreeSet<&'a K> {
         self.variants.iter().flat_map(|variant| map(variant).keys()).collect()
     }
+}
+
+fn count_of(variant: &Variant, metric: Metric) -> u64 {
+    variant.seeds.iter().filter_map(|run| run.metrics.get(metric)).sum::<f64>().round() as u64
 }
 
 pub(super) const NO_FIGURE: &str = "-";

@@ -6,9 +6,9 @@ use std::fmt::Display;
 use fabric_measure::phrases::counted;
 use fabric_measure::samples::is_maximum;
 use fabric_measure::units::{Bytes, Nanos, Timestamp};
-use fabric_measure::{Metric, Samples};
-use fabric_records::{DropCause, Summary};
-use fabric_verdict::{Comparison, Variant};
+use fabric_measure::{Congestion, Metric, Samples};
+use fabric_records::{DropCause, Engine, Summary};
+use fabric_verdict::{Comparison, Variant, with_sign};
 use thousands::Separable;
 
 use super::iterations;
@@ -83,11 +83,11 @@ fn outcomes(section: &mut Section) {
     let cells = section.variants.iter().map(status).collect();
     section.rows.push(Row { label: "Status".to_owned(), cells });
     let engine = |variant: &Variant| variant.measured().map(|(run, _)| run.basis()).max();
-    if section.variants.iter().filter_map(engine).any(|it| !it.is_packet()) {
-        // Windows correct the metrics of a sampled run, and leave its tables as they are.
-        let name = |it| if engine(it).unwrap_or_default().is_packet() { "packet" } else { "fluid" };
-        let cells = section.variants.iter().map(|it| name(it).to_owned()).collect();
-        section.rows.push(Row { label: "Engine of this table".to_owned(), cells });
+    if section.variants.iter().any(Variant::has_fluid_tables) {
+        section.row("Engine", |variant| match engine(variant)? {
+            Engine::Sampled => Some("sampled (~), else fluid".to_owned()),
+            other => Some(other.to_string()),
+        });
     }
     section.total("Messages delivered", |run| run.messages.delivered);
     section.total_if_any("Slices kept as totals", |run| {
@@ -186,8 +186,10 @@ fn messages(section: &mut Section) {
     tags.sort_by_cached_key(|tag| std::cmp::Reverse(offered(tag) as u64));
     for &tag in tags.iter().take(MAX_TAGS_SHOWN) {
         let name = if tag.is_empty() { "untagged" } else { tag };
-        section
-            .row(format!("Throughput of {name}"), |c| Some(c.traffic.throughput.get(tag)?.rate()));
+        section.row(format!("Throughput of {name}"), |variant| {
+            let rate = variant.traffic.throughput.get(tag)?.rate().to_string();
+            Some(with_sign(rate, variant.has_estimate(Metric::Throughput)))
+        });
     }
     let hidden = tags.len().saturating_sub(MAX_TAGS_SHOWN) as u64;
     section.row(format!("Throughput of {}", counted(hidden, "more tag")), |_| {
@@ -214,9 +216,10 @@ fn pauses(section: &mut Section) {
         section.row("Time paused, worst transfer", |it| it.worst(&Metric::PausedShare.into()));
         section.row("Time paused, of ports' busy time", Variant::paused_share_of_all_traffic);
     }
-    section.total("PFC pause frames", |run| run.pause.frames);
-    section.row("Longest PFC pause", |c| {
-        c.congestion.first_pause.and(Some(c.congestion.longest_pause))
+    section.count("PFC pause frames", Metric::PauseFrames);
+    section.of_load("Longest PFC pause", Metric::LongestPause, |variant| {
+        let Congestion { first_pause, longest_pause, .. } = variant.congestion;
+        (first_pause.is_some() || longest_pause.0 > 0.0).then_some(longest_pause)
     });
     section.row("First PFC pause at", |variant| variant.congestion.first_pause.map(Timestamp));
     section.total_if_any("Deadlocks reported", |run| run.watchdog.deadlocks);
@@ -243,8 +246,8 @@ fn backoffs(section: &mut Section) {
 }
 
 fn queues(section: &mut Section) {
-    section.row("Peak queue", |variant| Some(variant.congestion.peak_queue));
-    section.row("Peak buffer", |variant| {
+    section.of_load("Peak queue", Metric::PeakQueue, |variant| Some(variant.congestion.peak_queue));
+    section.of_load("Peak buffer", Metric::PeakBuffer, |variant| {
         variant.congestion.peak_buffer.map(|buffer| format!("{} of {}", buffer.used, buffer.size))
     });
     section.row("Ports with a full egress queue", |variant| {
@@ -256,6 +259,19 @@ fn queues(section: &mut Section) {
 }
 
 fn losses(section: &mut Section) {
+    // Windows correct the totals, and not the drops of each cause.
+    if section.variants.iter().flat_map(Variant::measured).any(|it| it.0.sampling.is_some()) {
+        section.count("Drops, at full queues", Metric::Overflow);
+        section.count_if_any("Drops, of any cause", Metric::Drops);
+    } else {
+        drops_by_cause(section);
+    }
+    section.count_if_any("Trimmed packets", Metric::TrimmedPackets);
+    section
+        .row("Retransmitted packets", |c| Some(c.congestion.resent_packets.separate_with_commas()));
+}
+
+fn drops_by_cause(section: &mut Section) {
     for &cause in DropCause::ALL {
         let label = format!("Drops, {}", cause.name().replace('_', " "));
         match cause {
@@ -265,9 +281,6 @@ fn losses(section: &mut Section) {
     }
     let lossy_to_faults = |run: &Summary| run.drops.lossy_to_faults.unwrap_or(0);
     section.total_if_any("Drops, lossy and lost to faults", lossy_to_faults);
-    section.total_if_any("Trimmed packets", |run| run.trimmed_packets);
-    section
-        .row("Retransmitted packets", |c| Some(c.congestion.resent_packets.separate_with_commas()));
 }
 
 fn cost(section: &mut Section) {

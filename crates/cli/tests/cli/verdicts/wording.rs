@@ -106,6 +106,36 @@ fn what_a_sampled_report_draws_from_the_fluid_model_says_so_and_each_victims_sha
 }
 
 #[test]
+fn the_table_of_a_sampled_run_has_the_figures_of_its_verdict() {
+    let test_dir = TestDir::new();
+    let scenario = "schemes = ['hpcc']
+        topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 2 }
+        reads = [{ servers = '16-31', clients = '0-3', count = 300, within = '20ms', bytes = '32KiB' }]
+        training = [{ ranks = '4-11', bytes = '16MiB', iterations = 8 }]
+        jobs = [{ ranks = '12-27', model = { parameters = 4e7, layers = 4, hidden = 512, sequence = 256 }, compute.forward = '200us' }]";
+    fs::write(test_dir.path("scenario.toml"), scenario).unwrap();
+    let call =
+        |flag| test_dir.call(&format!("run scenario.toml --coverage 20% --threads 2 {flag}"));
+    let data: Value = serde_json::from_str(&call("--json").exits(0).stdout).unwrap();
+    let table = joined(&call("--verbose").exits(0).stdout).replace(['│', '┆'], "");
+    for (key, label) in [
+        ("read_p50", "Read time, p50"),
+        ("read_p99", "Read time, p99"),
+        ("read_max", "Read time, max"),
+        ("bus_bandwidth", "all-reduce bus bandwidth, mean"),
+        ("job.iteration_time", "Iteration time"),
+        ("peak_queue", "Peak queue"),
+    ] {
+        let estimate = &data["runs"][0]["summary"]["sampling"]["estimates"][key];
+        let unit = key.parse::<fabric_measure::MetricKey>().unwrap().metric.unit();
+        let [figure, fluid] = ["figure", "fluid"].map(|it| estimate[it].as_f64().unwrap());
+        assert_ne!(figure, fluid, "{key}");
+        let row = format!("{label} ~{}", fabric_measure::show(unit, figure));
+        assert!(joined(&table).contains(&row), "{row} is not in {table}");
+    }
+}
+
+#[test]
 fn a_run_that_until_stopped_is_neither_awaited_nor_failed_nor_given_figures_that_it_lacks() {
     let test_dir = TestDir::new();
     test_dir.call("run starter --seeds 1 --until 1ms --threads 2 --out results/o").exits(0);
