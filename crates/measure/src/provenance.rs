@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use fabric_records::{Engine, Summary};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::estimates::Evidence;
 use crate::phrases::counted;
 use crate::{Metric, MetricKey};
 
@@ -21,6 +22,12 @@ pub struct Provenance {
     /// If the figure is an estimate, the least and the most that a packet run is expected to give.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub interval: Option<[Figure; 2]>,
+    /// If the width of that interval was measured, the share of such figures that it holds.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub confidence: Option<f64>,
+    /// What the run itself has added to that width.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub evidence: Option<Evidence>,
     /// If something that the estimate leaves out has widened that interval, what it is, in words that can
     /// follow "because".
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -84,4 +84,16 @@ pub struct Estimate {
     pub low: f64,
     /// The most that a packet run is expected to give, or `None` if nothing bounds that.
     pub high: Option<f64>,
+    /// What the ends were made from, if they allow for a measured error. If not, they hold as they are.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub doubt: Option<Doubt>,
+}
+
+/// What windows have left open about a figure.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Doubt {
+    /// The least and the most that their measurements give.
+    pub core: [f64; 2],
+    /// How far those measurements disagree with each other and with the fluid model, as a logarithm.
+    pub spread: f64,
 }

@@ -12,6 +12,15 @@ pub struct Estimation {
     /// The most bytes that can reach one switch in a step, or in a round trip under a scheme that reads telemetry. No queue is
     /// known more exactly.
     pub step_bytes: u64,
+    /// The time that the slowest link would take to send the deepest queue.
+    #[serde(default)]
+    pub longest_queueing_ns: u64,
+    /// How many hosts the fabric has. The errors of estimates were measured by that, and by the next field.
+    #[serde(default)]
+    pub hosts: u32,
+    /// The built-in scheme or the plug-in that the run's scheme is based on.
+    #[serde(default)]
+    pub scheme: String,
     /// What packets can do in this run, and the estimates do not show.
     pub gaps: Vec<Gap>,
     /// The percentiles of reads and writes that waits behind other loads can decide, by the key of their figure.

@@ -20,7 +20,7 @@ const MAX_BYTES_TO_LOOK_BACK: f64 = 24e6;
 
 /// If the default is this share of a run or more, the fluid pass and the windows would save little. The run is then
 /// simulated with packets from start to end.
-const MIN_SHARE_FOR_EXACT: f64 = 0.4;
+pub(crate) const MIN_SHARE_FOR_EXACT: f64 = 0.4;
 
 /// A message takes about as long as this many link transmissions.
 const WORK_OF_MESSAGE: f64 = 30.0;

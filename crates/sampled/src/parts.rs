@@ -4,8 +4,10 @@ use fabric_measure::Loads;
 use fabric_model::ids::{NodeId, TagId};
 use fabric_model::record::{Ending, Event, Record};
 use fabric_model::topology::Topology;
+use fabric_model::units::Time;
 use fabric_model::workload::Message;
 use fabric_records::LoadKind;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::span::Span;
@@ -30,15 +32,45 @@ pub(crate) enum PartKind {
 
 impl Part {
     pub fn of(message: &Message, loads: &Loads<'_>) -> Self {
-        let kind = match loads.owner(message.id.0) {
-            Some((load, number)) if matches!(load.kind, LoadKind::Reads | LoadKind::Writes) => {
-                PartKind::Operation { load: load.first_id, number }
-            }
-            Some((load, _)) => PartKind::Job { load: load.first_id },
-            None => PartKind::Messages,
-        };
         let TagId(tag) = message.tag;
-        Self { tag, kind }
+        Self { tag, kind: PartKind::of(message.id.0, loads) }
+    }
+}
+
+impl PartKind {
+    /// Returns the kind of the message with this `id`.
+    pub fn of(id: u64, loads: &Loads<'_>) -> Self {
+        match loads.owner(id) {
+            Some((load, number)) if matches!(load.kind, LoadKind::Reads | LoadKind::Writes) => {
+                Self::Operation { load: load.first_id, number }
+            }
+            Some((load, _)) => Self::Job { load: load.first_id },
+            None => Self::Messages,
+        }
+    }
+}
+
+/// The latest delivery of each read and write. Their metrics end there, and the last ACK can come much later.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Deliveries(FxHashMap<PartKind, Time>);
+
+impl Deliveries {
+    pub fn add(&mut self, records: &[Record], loads: &Loads<'_>) {
+        for record in records {
+            if let Event::Delivered { id, .. } = record.event
+                && let kind @ PartKind::Operation { .. } = PartKind::of(id.0, loads)
+            {
+                let latest = self.0.entry(kind).or_insert(record.at);
+                *latest = record.at.max(*latest);
+            }
+        }
+    }
+
+    /// Ends the `span` of a `part` at its latest delivery, if it is a read or a write.
+    pub fn cut(&self, part: Part, span: Span) -> Span {
+        let until =
+            self.0.get(&part.kind).map_or(span.until, |&it| it.clamp(span.from, span.until));
+        Span { until, ..span }
     }
 }
 

@@ -13,7 +13,7 @@ use itertools::Itertools;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::parts::{Part, PartKind, Transfer};
+use crate::parts::{Deliveries, Part, PartKind, Transfer};
 use crate::span::Span;
 
 /// What one part of the load did in a window.
@@ -36,8 +36,8 @@ impl Progress {
 
 pub(crate) type ProgressByPart = BTreeMap<Part, Progress>;
 
-/// The messages that are timed together, from the first posting to the last ACK: those of one read or write,
-/// those of one rank of a job, or any other message alone. A rank's time includes its waits for other ranks.
+/// The messages that are timed together, from the first posting to the last ACK: those of one rank of a job,
+/// or any other message alone. Those of one read or write are timed to their last delivery. A rank's time includes its waits for other ranks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Stream {
     part: Part,
@@ -58,11 +58,13 @@ pub(crate) struct ProgressMeter<'a> {
     topology: &'a Topology,
     start: Time,
     streams: FxHashMap<Stream, StreamTotals>,
+    deliveries: Deliveries,
 }
 
 impl<'a> ProgressMeter<'a> {
     pub fn new(loads: &'a Loads<'a>, topology: &'a Topology, start: &HandOver) -> Self {
-        let mut meter = Self { loads, topology, start: start.now, streams: FxHashMap::default() };
+        let (streams, deliveries) = Default::default();
+        let mut meter = Self { loads, topology, start: start.now, streams, deliveries };
         for (src, it) in under_way(start) {
             meter.stream(src, &it.message.message).bytes -= it.arrived.0 as i64;
         }
@@ -70,6 +72,7 @@ impl<'a> ProgressMeter<'a> {
     }
 
     pub fn add(&mut self, records: &[Record]) {
+        self.deliveries.add(records, self.loads);
         let topology = self.topology;
         for Transfer { src, message, span } in
             records.iter().filter_map(|it| Transfer::of(it, topology))
@@ -140,7 +143,10 @@ impl<'a> ProgressMeter<'a> {
         for (stream, totals) in self.streams {
             let progress = parts.entry(stream.part).or_default();
             progress.bytes += totals.bytes;
-            progress.busy += totals.span.map(Span::length).unwrap_or_default();
+            let cut = |span| {
+                if totals.is_unfinished { span } else { self.deliveries.cut(stream.part, span) }
+            };
+            progress.busy += totals.span.map(cut).map(Span::length).unwrap_or_default();
             progress.is_unfinished |= totals.is_unfinished;
         }
         parts.retain(|_, progress| progress.busy > Duration::ZERO);

@@ -6,11 +6,12 @@ use fabric_engine::{
     Attempts, Checkpoints, ModelRun, Observer, Placement, RunControl, RunOutput, SpareCores,
 };
 use fabric_fluid::Fluid;
+use fabric_measure::estimates::rests_on_few_operations;
 use fabric_measure::{Loads, Metric, MetricKey, Metrics, Provenances, Requirement};
 use fabric_model::Experiment;
 use fabric_model::settings::Engine;
 use fabric_model::units::{Duration, Time};
-use fabric_records::{Effect, Estimation, Records, Run, Sampling, Summary};
+use fabric_records::{Effect, Estimation, Records, Run, Summary};
 
 use crate::budget::Budget;
 use crate::choice::Chooser;
@@ -154,8 +155,11 @@ impl Simulation<'_> {
             let mut summary = run.summary.clone();
             if let Some(usage) = usage.as_mut().filter(|_| summary.digest.is_some()) {
                 usage.longest_pause = Duration::from_nanos(summary.pause.longest_ns);
-                let meter = exposure.as_ref();
-                let evidence = Evidence { experiment, usage, meter, survey: None, samples: &[] };
+                let (meter, waits) = (exposure.as_ref(), waits.as_ref());
+                let waiting =
+                    &waits.map(|it| it.of_percentiles(&summary.loads)).unwrap_or_default();
+                let evidence =
+                    Evidence { experiment, usage, meter, waiting, survey: None, samples: &[] };
                 summary.estimation = Some(Box::new(gaps::find(&evidence)));
                 if let Some(notes) = notes {
                     let mut run = run;
@@ -165,10 +169,6 @@ impl Simulation<'_> {
                         initial,
                         self.sample(run, (notes, evidence), &solos, sampler, stages),
                     )?;
-                }
-                // Windows do not narrow these, so they are added once all have been chosen.
-                if let Some((waits, estimation)) = waits.as_ref().zip(summary.estimation.as_mut()) {
-                    estimation.waiting = waits.of_percentiles(&summary.loads);
                 }
             }
             summary.wall_seconds += started.elapsed().as_secs_f64();
@@ -204,7 +204,6 @@ impl Simulation<'_> {
             metrics,
             sources,
             may_pause: found.iter().any(|gap| gap.effects.contains(&Effect::Pauses)),
-            can_look_back,
         };
         let usual_budget = budget.asked.min(budget.default) * survey.transmissions();
         let mut windows = early.windows.clone();
@@ -241,11 +240,16 @@ impl Simulation<'_> {
         // If all the traffic is to have packets, no rounding may leave any out.
         let left = if budget.asked < 1.0 { (all - spent).max(all * MIN_LATE_SHARE) } else { all };
         let mut outcome = round(choose(candidates::of(&fluid, &keys), left), [pass, first])?;
-        let unsure = unsure_keys(requirements, &outcome.0.0.sampling, sources);
+        let unsure = unsure_keys(requirements, &outcome.0.0.sources);
         if !unsure.is_empty() {
             let mut lists = candidates::of(&fluid, &unsure);
             lists.retain(|list| list.is_decisive);
             outcome = round(choose(lists, all * SHARE_FOR_UNSURE), [first, 1.0])?;
+        }
+        let unsure = unsure_keys(requirements, &outcome.0.0.sources);
+        if let Some(recheck) = recheck_of_operations(&unsure, &outcome.0.0.sources, &fluid, *budget)
+        {
+            outcome = round(vec![recheck], [1.0; 2])?;
         }
         let limits_drops =
             keys.iter().any(|it| matches!(it.metric, Metric::Overflow | Metric::Drops));
@@ -267,22 +271,40 @@ fn recheck_of_drops(samples: &[Sample], survey: &Survey, budget: Budget) -> Opti
         .then(|| Window { span, purpose: "the drops of other windows".to_owned() })
 }
 
+/// Returns a window from the start of the run that holds all the reads or writes of some `unsure` figures, as far as the
+/// default `budget` would pay for it. If those are few, the timing of other loads decides them, and any later window inherits that.
+fn recheck_of_operations(
+    unsure: &[MetricKey],
+    sources: &Provenances,
+    run: &FluidRun<'_>,
+    budget: Budget,
+) -> Option<Window> {
+    let spans = unsure.iter().filter_map(|key| {
+        let tag =
+            run.tag_of(key).filter(|it| rests_on_few_operations(key.metric, it, run.summary))?;
+        let (others, own): (Vec<_>, Vec<_>) =
+            run.summary.loads.iter().partition(|it| it.tag != tag);
+        let operations = own.iter().flat_map(|it| run.survey.operations_of(it.first_id));
+        let last_start = operations.map(|it| it.span.from).max().filter(|_| !others.is_empty())?;
+        let slowest = [Metric::ReadMax, Metric::WriteMax].map(|it| MetricKey::of_load(tag, it));
+        let longest = slowest.iter().find_map(|it| Some(sources.get(it)?.interval?[1].0))?;
+        let until =
+            longest.is_finite().then(|| last_start + Duration::from_nanos(longest as u64))?;
+        Some(Span { from: Time::ZERO, until: until.next_multiple(run.survey.step) })
+    });
+    let most = budget.default * run.survey.transmissions();
+    let span = spans.filter(|&it| run.survey.transmissions_in(it) <= most).max()?;
+    budget
+        .can_look_back
+        .then(|| Window { span, purpose: "all of a few reads or writes".to_owned() })
+}
+
 /// Returns the keys of the figures whose intervals hold the limit of one of the `requirements`, and that windows can
-/// correct. A requirement on the whole run applies to the figure of each load, which is `fluid` until it has had a window.
-fn unsure_keys(
-    requirements: &[Requirement],
-    sampling: &Sampling,
-    fluid: &Provenances,
-) -> Vec<MetricKey> {
+/// correct. A requirement on the whole run applies to the figure of each load.
+fn unsure_keys(requirements: &[Requirement], sources: &Provenances) -> Vec<MetricKey> {
     use Metric::{Fairness, FairnessMin, SlowdownP50, SlowdownP99};
-    let unsure = fluid.iter().filter(|(key, source)| {
-        let sampled = sampling
-            .estimates
-            .get(&key.to_string())
-            .map(|it| [it.low, it.high.unwrap_or(f64::INFINITY)]);
-        let Some([low, high]) = sampled.or(source.interval.map(|it| it.map(|end| end.0))) else {
-            return false;
-        };
+    let unsure = sources.iter().filter(|(key, source)| {
+        let Some([low, high]) = source.interval.map(|it| it.map(|end| end.0)) else { return false };
         let mut own = requirements
             .iter()
             .filter(|it| it.metric == key.metric && (it.load.is_none() || it.load == key.load));
@@ -301,7 +323,7 @@ fn with_windows(
 ) -> Result<Summary, Error> {
     use fabric_engine::Error::{InvariantViolated, StoppedInWindow, StoppedWhileTestingCycles};
     let (reason, problem) = match windows {
-        Ok((Combined { sampling, watchdog: [releases, escapes] }, left_open)) => {
+        Ok((Combined { sampling, watchdog: [releases, escapes], .. }, left_open)) => {
             summary.estimation = Some(Box::new(left_open));
             summary.watchdog.releases = summary.watchdog.releases.max(releases);
             summary.watchdog.escapes = escapes;

@@ -1,9 +1,12 @@
-//! A *solo* is one load of reads or writes, simulated alone from start to end by both engines.
+//! A *solo* is one load that both engines simulate alone, from the start: all its reads or writes, or one of its
+//! collectives.
 //!
 //! A tail depends on the rates that its QPs have been left with, which build up over the whole run. A window
 //! inherits those from the fluid model, and a solo does not. In a large run, reads are often so small a share of the
-//! traffic that all of them cost less than a few windows. See `journal/311-solos.md`.
+//! traffic that all of them cost less than a few windows. A window also inherits how far apart the ranks of a
+//! collective are, which is most of the fluid model's error in a short one. See `journal/311-solos.md`.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -11,42 +14,49 @@ use fabric_engine::{
     Placement, RunControl, RunOutput, WindowThreads, initial_summary, write_records,
 };
 use fabric_fluid::{Fluid, Signals};
-use fabric_measure::Metrics;
+use fabric_measure::{Loads, Metrics};
 use fabric_model::settings::Engine;
-use fabric_model::units::Duration;
+use fabric_model::units::{Duration, Time};
 use fabric_model::workload::{Load, LoadKind, WriteStarts, Writes};
 use fabric_model::{Census, Experiment};
 use fabric_records::{Records, Run, RunWriter, Status, Summary};
 use itertools::Itertools;
 
 use crate::Error;
-use crate::budget::Budget;
+use crate::budget::{Budget, MIN_SHARE_FOR_EXACT};
+use crate::parts::{Part, PartKind};
+use crate::progress::{Progress, ProgressByPart};
 use crate::sample::{Sample, Window};
+use crate::span::Span;
 use crate::window::{WindowResult, scratch_folder, setup_of};
 
-/// Solos come on top of the budget for windows, and add at most this share to it.
+/// Solos come on top of the budget for windows, and add at most this share of the default budget.
 const MAX_SHARE: f64 = 0.4;
 
 /// The fluid model notices a cancellation after so much simulated time.
 const STRIDE: Duration = Duration::from_millis(1);
 
 /// Returns the solos that the `budget` affords, each with its transmissions of data packets. Loads that have one of
-/// the `required_tags` come first, and then the cheapest.
+/// the `required_tags` come first, then reads and writes, and then the cheapest.
 pub(crate) fn choose(
     experiment: &Experiment,
     required_tags: &[String],
     budget: Budget,
 ) -> Vec<(Window, f64)> {
     let loads = experiment.fabric.loads.iter().filter(|load| is_independent(load));
-    let costs = loads.map(|load| &experiment.tags[load.tag.0 as usize]).unique().map(|tag| {
+    let costs = loads.unique_by(|load| load.tag.0).map(|load| {
+        let tag = &experiment.tags[load.tag.0 as usize];
         let census = Census::of(&alone(experiment, tag));
-        (tag, census.link_transmissions - census.ack_transmissions)
+        let is_collective = matches!(load.kind, LoadKind::Collective(_));
+        (tag, is_collective, census.link_transmissions - census.ack_transmissions)
     });
-    let mut left = MAX_SHARE * budget.asked.min(budget.default) * budget.transmissions;
+    let mut left = MAX_SHARE
+        * budget.default.min(budget.asked.max(MIN_SHARE_FOR_EXACT))
+        * budget.transmissions;
     let mut chosen = Vec::new();
-    for (tag, cost) in
-        costs.sorted_by_key(|&(tag, cost)| (!required_tags.contains(tag), cost as u64))
-    {
+    for (tag, _, cost) in costs.sorted_by_key(|&(tag, is_collective, cost)| {
+        (!required_tags.contains(tag), is_collective, cost as u64)
+    }) {
         if cost <= left {
             left -= cost;
             chosen.push((Window::solo(tag), cost));
@@ -55,18 +65,25 @@ pub(crate) fn choose(
     chosen
 }
 
-/// Returns whether a `load` is of reads or writes that wait for no other load.
+/// Returns whether a `load` is of collectives, reads or writes that wait for no other load.
 fn is_independent(load: &Load) -> bool {
     matches!(
         load.kind,
-        LoadKind::Reads(_) | LoadKind::Writes(Writes { starts: WriteStarts::Planned(_), .. })
+        LoadKind::Collective(_)
+            | LoadKind::Reads(_)
+            | LoadKind::Writes(Writes { starts: WriteStarts::Planned(_), .. })
     )
 }
 
-/// Returns the `experiment` as a packet run that has only the reads and writes with this `tag`.
+/// Returns the `experiment` as a packet run that has only the solo of this `tag`.
 fn alone(experiment: &Experiment, tag: &str) -> Experiment {
     let mut fabric = experiment.fabric.clone();
     fabric.loads.retain(|load| experiment.tags[load.tag.0 as usize] == tag && is_independent(load));
+    for load in &mut fabric.loads {
+        if let LoadKind::Collective(job) = &mut load.kind {
+            job.keep_one_iteration();
+        }
+    }
     fabric.settings.engine = Engine::Packet;
     Experiment {
         fabric,
@@ -85,23 +102,26 @@ pub(crate) fn run(
 ) -> Result<Sample, Error> {
     let (experiment, scratch) = (&alone(whole, tag), scratch_folder()?);
     let mut fluid_signals = Signals::default();
-    let (_, fluid_figures) = measured(experiment, &scratch.path().join("fluid"), |output| {
-        without_packets((experiment, whole), output, &mut fluid_signals, should_stop)
-    })?;
-    let (summary, figures) = measured(experiment, &scratch.path().join("packets"), |output| {
-        let (max_threads, spare) = (threads.most(&experiment.fabric), threads.spare.clone());
-        let placement = Placement::Growing { threads: threads.own, max_threads, spare };
-        let on_progress = &|_| {};
-        fabric_engine::run(
-            experiment,
-            &placement,
-            output,
-            &RunControl { on_progress, should_stop },
-        )?;
-        ensure_wanted(should_stop)
-    })?;
+    let (_, fluid_figures, fluid) =
+        measured(experiment, &scratch.path().join("fluid"), |output| {
+            without_packets((experiment, whole), output, &mut fluid_signals, should_stop)
+        })?;
+    let (summary, figures, progress) =
+        measured(experiment, &scratch.path().join("packets"), |output| {
+            let (max_threads, spare) = (threads.most(&experiment.fabric), threads.spare.clone());
+            let placement = Placement::Growing { threads: threads.own, max_threads, spare };
+            let on_progress = &|_| {};
+            fabric_engine::run(
+                experiment,
+                &placement,
+                output,
+                &RunControl { on_progress, should_stop },
+            )?;
+            ensure_wanted(should_stop)
+        })?;
     let packets = WindowResult {
         figures,
+        progress,
         transmissions: summary.link_transmissions,
         failed_messages: summary.messages.failed,
         watchdog: [summary.watchdog.releases, summary.watchdog.escapes],
@@ -109,7 +129,7 @@ pub(crate) fn run(
     };
     Ok(Sample {
         window: Window::solo(tag),
-        fluid: Default::default(),
+        fluid,
         fluid_signals,
         fluid_figures,
         share: 0.0,
@@ -117,17 +137,39 @@ pub(crate) fn run(
     })
 }
 
-/// Returns the summary and the figures of the run that `simulate` writes into `folder`.
+/// Returns the summary, the figures and the operations of the run that `simulate` writes into `folder`.
 fn measured(
     experiment: &Experiment,
     folder: &Path,
     simulate: impl FnOnce(RunOutput) -> Result<(), Error>,
-) -> Result<(Summary, Metrics), Error> {
+) -> Result<(Summary, Metrics, ProgressByPart), Error> {
     let summary = initial_summary(experiment, "solo", "solo");
     simulate(RunOutput { writer: RunWriter::create(folder, &summary, "")?, summary })?;
     let (run, setup) = (Run::open(folder)?, setup_of(experiment, Vec::new()));
-    let (figures, _) = Metrics::of(&run.summary, &Records::read(&run)?, Some(&setup))?;
-    Ok((run.summary, figures))
+    let records = Records::read(&run)?;
+    let (figures, _) = Metrics::of(&run.summary, &records, Some(&setup))?;
+    let operations = operations(experiment, &run.summary, &records)?;
+    Ok((run.summary, figures, operations))
+}
+
+/// Returns the time of each read or write of a solo that was delivered, from its first start to its last delivery.
+fn operations(
+    experiment: &Experiment,
+    summary: &Summary,
+    records: &Records,
+) -> Result<ProgressByPart, Error> {
+    let tag = experiment.fabric.loads.first().map_or(0, |load| load.tag.0);
+    let (loads, mut spans) = (Loads::of(summary), BTreeMap::<Part, Span>::new());
+    records.messages.except_slices().for_each(|message| {
+        let kind @ PartKind::Operation { .. } = PartKind::of(message.id, &loads) else { return };
+        let span = message.start_ns.zip(fabric_measure::delivered_ns(message));
+        let span = span.map_or(Span::at(Time::NEVER), |(from, until)| Span::of_nanos(from, until));
+        let part = Part { tag, kind };
+        spans.entry(part).and_modify(|it| *it = it.joined(span)).or_insert(span);
+    })?;
+    let delivered = spans.into_iter().filter(|it| it.1.until < Time::NEVER);
+    let timed = |span: Span| Progress { busy: span.length(), ..Progress::default() };
+    Ok(delivered.map(|(part, span)| (part, timed(span))).collect())
 }
 
 /// The fluid model's error depends on its steps, so the `experiment` takes those of the `whole` run that it corrects.

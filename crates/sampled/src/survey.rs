@@ -9,7 +9,7 @@ use fabric_model::units::{Bytes, Duration, Time};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::parts::{Part, PartKind, Transfer};
+use crate::parts::{Deliveries, Part, PartKind, Transfer};
 use crate::span::Span;
 
 /// A flow file may have a tag for every message. Only so many have their busy times sampled, and windows of their own.
@@ -27,6 +27,7 @@ pub(crate) struct Survey {
     pub slots: Vec<Slot>,
     /// Each read and write.
     operations: FxHashMap<Part, Operation>,
+    deliveries: Deliveries,
     /// For each tag, by its id.
     pub busy_times: Vec<BusyTimes>,
 }
@@ -58,18 +59,11 @@ pub(crate) struct BusyTimes {
     /// A time is kept whenever the transfers have added up to this much more.
     stride: Duration,
     to_next: Duration,
-    /// The longest time of a message that belongs to no read, write or job.
-    longest_message: Duration,
 }
 
 impl Default for BusyTimes {
     fn default() -> Self {
-        Self {
-            times: Vec::new(),
-            stride: Duration::from_micros(1),
-            to_next: Duration::ZERO,
-            longest_message: Duration::ZERO,
-        }
+        Self { times: Vec::new(), stride: Duration::from_micros(1), to_next: Duration::ZERO }
     }
 }
 
@@ -96,6 +90,7 @@ impl Survey {
     }
 
     pub fn add_records(&mut self, records: &[Record], loads: &Loads<'_>, topology: &Topology) {
+        self.deliveries.add(records, loads);
         for Transfer { src, message, span } in
             records.iter().filter_map(|it| Transfer::of(it, topology))
         {
@@ -117,24 +112,9 @@ impl Survey {
             if part.tag < MAX_TAGS {
                 let count = self.busy_times.len().max(part.tag as usize + 1);
                 self.busy_times.resize_with(count, BusyTimes::default);
-                let own = &mut self.busy_times[part.tag as usize];
-                own.add(span);
-                if part.kind == PartKind::Messages {
-                    own.longest_message = own.longest_message.max(span.length());
-                }
+                self.busy_times[part.tag as usize].add(span);
             }
         }
-    }
-
-    /// Returns the longest time of a message with one of these `tags` that belongs to no read, write or job.
-    pub fn longest_message(&self, tags: &[u32]) -> Duration {
-        let own = tags.iter().filter_map(|&tag| self.busy_times.get(tag as usize));
-        own.map(|it| it.longest_message).max().unwrap_or_default()
-    }
-
-    /// Returns whether it is known that no message with this `tag` has crossed the network.
-    pub fn is_off_network(&self, tag: u32) -> bool {
-        tag < MAX_TAGS && self.busy_times.get(tag as usize).is_none_or(|it| it.times.is_empty())
     }
 
     /// Returns the transmissions of data packets in the whole run. Budgets and coverage are counted in these.
@@ -183,6 +163,7 @@ impl Survey {
         let mut own = Vec::from_iter(self.operations.values().copied().filter(
             |it| matches!(it.part.kind, PartKind::Operation { load, .. } if load == first_id),
         ));
+        own.iter_mut().for_each(|it| it.span = self.deliveries.cut(it.part, it.span));
         own.sort_by_key(|it| (std::cmp::Reverse(it.span.length()), it.part));
         own
     }

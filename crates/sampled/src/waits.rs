@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use fabric_measure::estimates::FLUID_TRANSFER_ERROR;
+use fabric_measure::estimates::fluid_error_of_transfers;
 use fabric_measure::samples::nearest_rank;
 use fabric_measure::{Loads, Metric, MetricKey};
 use fabric_model::Experiment;
@@ -40,7 +40,7 @@ struct Backlog {
 
 /// Returns by how much the end of the traffic in this `span` can differ with packets. A window inherits that error.
 fn fluid_error(span: Span) -> Duration {
-    span.length().scaled(FLUID_TRANSFER_ERROR - 1.0)
+    span.length().scaled(fluid_error_of_transfers() - 1.0)
 }
 
 fn latest_end(span: Span) -> Time {

@@ -9,7 +9,8 @@ use crate::{RequirementStatus, RunResult, SchemeResult, Termination};
 
 const DELIVERY: &str = "whether every message is delivered without a deadlock";
 
-/// Says which engine the figures came from and how far the promises were checked, unless all had packets.
+/// Says which engine the figures came from, how far the promises were checked and how often an interval holds, unless all
+/// had packets.
 pub(crate) fn statement(runs: &[RunResult]) -> Option<String> {
     let runs = || runs.iter().filter(|run| run.termination != Termination::Interrupted);
     let sentences = [Engine::Sampled, Engine::Fluid].into_iter().filter_map(|engine| {
@@ -33,7 +34,11 @@ pub(crate) fn statement(runs: &[RunResult]) -> Option<String> {
             ),
         })
     });
-    sentences.reduce(|text, next| text + " " + &next)
+    let confidences = runs().flat_map(|run| run.sources.values()).filter_map(|it| it.confidence);
+    let of_intervals = confidences.reduce(f64::min).map(|least| {
+        format!("Intervals hold for at least {} of such figures.", show(Unit::Share, least))
+    });
+    sentences.chain(of_intervals).reduce(|text, next| text + " " + &next)
 }
 
 /// Returns the sentence with which a headline names those of the `engines` that give estimates, if any does.

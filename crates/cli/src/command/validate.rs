@@ -43,13 +43,30 @@ enum Suite {
     Fluid(FluidArgs),
     /// Compare those engines with stored packet runs of halls, and make the packet runs that are missing
     Corpus(CorpusArgs),
+    /// Measure the errors of those engines, and print the table that gives their intervals a width
+    Intervals(IntervalsArgs),
+}
+
+#[derive(clap::Args)]
+struct IntervalsArgs {
+    /// A folder of halls with their exact-runs.csv, such as validation/halls/first
+    folder: PathBuf,
+    /// How many small scenarios to draw besides
+    #[arg(long, value_name = "N", default_value_t = 2000)]
+    scenarios: u32,
+    /// The most threads to use (default: every core)
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+    /// Keep every estimate beside its packet runs in this folder, and reuse the files that are there
+    #[arg(long, value_name = "FOLDER")]
+    keep: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]
 struct CorpusArgs {
     /// A folder of scenarios with their exact-runs.csv, such as validation/halls/first
     folder: PathBuf,
-    /// First draw the Nth set of 20 halls into the folder. Files that exist are kept
+    /// First draw the Nth set of halls into the folder. Files that exist are kept
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     draw: Option<u32>,
     /// Make the missing packet runs, and no estimates
@@ -161,6 +178,7 @@ impl Args {
             Some(Suite::Simai(args)) => args.common.threads,
             Some(Suite::Fluid(args)) => args.threads,
             Some(Suite::Corpus(args)) => args.threads,
+            Some(Suite::Intervals(args)) => args.threads,
             None => self.threads,
         }
     }
@@ -173,6 +191,7 @@ pub fn validate(args: Args) -> Outcome {
         Some(Suite::Simai(args)) => against_simai(args),
         Some(Suite::Fluid(args)) => against_packets(args),
         Some(Suite::Corpus(args)) => against_corpus(args),
+        Some(Suite::Intervals(args)) => measure_intervals(args),
         None => against_hpcc_ns3(args),
     }
 }
@@ -220,6 +239,25 @@ fn against_corpus(args: CorpusArgs) -> Outcome {
     let render = if json { fluid::render::json } else { fluid::render::text_of_corpus };
     print_line(render(&cases))?;
     Ok(exit_of(&cases))
+}
+
+fn measure_intervals(IntervalsArgs { folder, scenarios, threads, keep }: IntervalsArgs) -> Outcome {
+    const COVERAGE: &str = "10%";
+    let threads = threads.map_or(0, NonZeroUsize::get);
+    let file = |name| keep.as_ref().map(|folder| folder.join(name));
+    let halls = fluid::widths::kept(file("halls.json").as_deref(), || {
+        let bar = Bars::default().add("halls".to_owned());
+        let work = fluid::corpus::Work { commit: "", threads, on_progress: &|it| bar.set(it) };
+        let cases = fluid::corpus::Corpus::open(&folder)?.compare(COVERAGE, None, &work)?;
+        Ok(cases.into_iter().flat_map(|it| it.observations).collect())
+    })?;
+    let small = fluid::widths::kept(file("small.json").as_deref(), || {
+        let bar = Bars::default().add("small scenarios".to_owned());
+        fluid::observe_mixed(1001..1001 + u64::from(scenarios), COVERAGE, threads, &|it| {
+            bar.set(it)
+        })
+    })?;
+    print_line(fluid::widths::table(&halls, &small).trim_end())
 }
 
 fn exit_of(cases: &[fluid::Case]) -> Exit {

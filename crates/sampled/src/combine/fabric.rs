@@ -14,8 +14,7 @@ use crate::sample::Sample;
 use crate::span::Span;
 use crate::window::{PausedTimes, WindowResult, after_warm_up};
 
-/// Two packet runs have peaks that differ by about this factor, and counts that differ by about the next.
-const NOISE_OF_PEAKS: f64 = 1.15;
+/// Two packet runs have counts that differ by about this factor.
 const NOISE_OF_COUNTS: f64 = 1.5;
 
 /// Two packet runs have shares of time paused that differ by about this factor, and by this much besides.
@@ -94,7 +93,12 @@ impl<'a> FabricEvidence<'a> {
         self.samples.first()?;
         Some(match key.metric {
             Metric::PausedShare | Metric::PausedShareMax => self.paused_share(key, fluid),
-            Metric::LongestPause => self.peak(key, fluid, self.fluid.longest_pause_ns).for_a_tail(),
+            Metric::LongestPause if self.run.summary.lossless_priorities.is_empty() => {
+                Range::exactly(0.0)
+            }
+            Metric::LongestPause => {
+                self.peak(key, fluid, self.fluid.longest_pause_ns).including(0.0)
+            }
             Metric::PeakQueue => self.peak(key, fluid, self.fluid.deepest_queue),
             Metric::PeakBuffer => self.peak(key, fluid, self.fluid.fullest_buffer),
             Metric::PauseFrames => {
@@ -129,21 +133,12 @@ impl<'a> FabricEvidence<'a> {
 
     /// The packets' peak is raised by as much as the `fluid` peak is above that `in_windows`.
     ///
-    /// A peak can come at any time, and only the fluid model has seen the times that had no window. So the interval
-    /// reaches as high as that model's. A window may also have been handed its peak, unless it begins with the run.
+    /// A peak can come at any time, and only the fluid model has seen the times that had no window. A window may also
+    /// have been handed its peak. So the interval holds the figures of both.
     fn peak(&self, key: &MetricKey, fluid: f64, in_windows: f64) -> Range {
         let seen = self.most(key);
-        let surely = self
-            .samples
-            .iter()
-            .filter(|it| it.is_exact())
-            .filter_map(|it| it.packets.figures.get(key));
-        let surely = surely.fold(0.0, f64::max);
-        let range = Range::exactly(seen + (fluid - in_windows).max(0.0))
-            .including(seen)
-            .widened(NOISE_OF_PEAKS);
-        let range = self.run.with_fluid_interval(range, key);
-        Range { low: range.low.max(surely / NOISE_OF_PEAKS), ..range }
+        let range = Range::about(seen + (fluid - in_windows).max(0.0), 0.0);
+        range.including(seen).including(fluid)
     }
 
     /// The packets' count is scaled by the share of the `fluid` count that was `in_windows`.
@@ -237,14 +232,14 @@ impl<'a> FabricEvidence<'a> {
         // An operation that a window has cut off may also end just after it.
         let of_part =
             if worst.is_some() && self.has_long_operations(key) { 0.0 } else { self.most(key) };
-        let Range { figure, low, high } =
+        let Range { figure, low, high, .. } =
             Range { high: range.high.max(of_part), ..range }.widened(NOISE_OF_SHARES);
         let (low, high) = (low - MIN_NOISE_OF_SHARES, high + MIN_NOISE_OF_SHARES);
         // Packets need not have the longest pause, even if a window had it, because that inherited its queue.
         let longest = self.run.metrics.get(Metric::LongestPause).unwrap_or_default();
         let of_one_pause = worst.map_or(0.0, |it| longest / it.length().as_nanos().max(1) as f64);
-        let range =
-            Range { figure, low: low.min(figure - of_one_pause).max(0.0), high: high.min(1.0) };
+        let low = low.min(figure - of_one_pause).max(0.0);
+        let range = Range { figure, low, high: high.min(1.0), spread: None };
         // Senders that recover together can cause pauses that the fluid model lacks, and no window then goes there.
         let is_untested = worst.is_none() && self.run.may_pause && self.run.has_lasting_rate_cuts();
         // Parts of the worst operation set no upper end for the share of the whole, and a lower one only if they had pauses.

@@ -2,7 +2,6 @@
 
 use fabric_measure::{Metric, MetricKey, Metrics, Provenances};
 use fabric_model::Experiment;
-use fabric_model::settings::PathSelection;
 use fabric_records::{LoadKind, Records, Summary};
 use itertools::Itertools;
 
@@ -22,8 +21,6 @@ pub(crate) struct FluidRun<'a> {
     pub sources: &'a Provenances,
     /// Whether pauses cannot be ruled out.
     pub may_pause: bool,
-    /// Whether windows are chosen for the worst cases of this pass, after it has ended.
-    pub can_look_back: bool,
 }
 
 impl FluidRun<'_> {
@@ -76,18 +73,6 @@ impl FluidRun<'_> {
     /// a window lasts.
     pub fn has_lasting_rate_cuts(&self) -> bool {
         self.experiment.fabric.needs.cnp_interval.is_some() && !self.records.backoffs.is_empty()
-    }
-
-    /// Returns whether senders keep the rates that their ACKs have left them with, until they next send.
-    pub fn keeps_rates_while_idle(&self) -> bool {
-        self.experiment.fabric.needs.depends_on_prompt_acks()
-    }
-
-    /// Returns whether the packets of one QP take many paths.
-    pub fn sprays(&self) -> bool {
-        let settings = &self.experiment.fabric.settings;
-        settings.routing.balance.is_per_packet()
-            || settings.nic.path_selection != PathSelection::Fixed
     }
 
     /// Returns whether the messages with this `tag` can decide the figure with this `key`.

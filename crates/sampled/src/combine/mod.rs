@@ -1,13 +1,12 @@
-//! Corrects the figures of the fluid pass by what the windows have shown, and gives each an interval.
+//! Corrects the figures of the fluid pass by what the windows have shown, and says what they have left open.
+//! [`fabric_measure::estimates`] makes intervals of that.
 //!
 //! | Figures | Corrected by | In |
 //! |---|---|---|
-//! | Iterations, collectives and throughputs | How much longer packets took to move the same load | `stretch` |
+//! | Iterations, collectives and throughputs | How much longer packets took to move the same load, in windows and in a solo | `stretch` |
 //! | Reads and writes | Their solo, the times of those that had packets, and their ratio for the others | `tails` |
 //! | Jobs that lose packets | The timeouts that windows have left running | `stalls` |
 //! | Pauses, queues, losses and deadlocks | What the packets did, scaled by what the windows left out | `fabric` |
-//!
-//! `journal/221-combining-windows.md` and `journal/312-intervals.md` have the measurements behind the widths of the intervals.
 
 mod fabric;
 mod fluid_run;
@@ -18,10 +17,9 @@ mod tails;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use fabric_measure::estimates::FLUID_TAIL_ERROR;
-use fabric_measure::{Better, Metric, MetricKey};
+use fabric_measure::{Better, Metric, MetricKey, Provenances};
 use fabric_model::units::Time;
-use fabric_records::{Estimate, SampledWindow, Sampling};
+use fabric_records::{Doubt, Engine, Estimate, SampledWindow, Sampling, Summary};
 
 pub(crate) use fluid_run::FluidRun;
 
@@ -34,6 +32,8 @@ use range::Range;
 /// What the windows and solos add to the summary of a run.
 pub(crate) struct Combined {
     pub sampling: Sampling,
+    /// What each figure rests on. The intervals leave the gaps out.
+    pub sources: Provenances,
     /// The sums of [`crate::window::WindowResult::watchdog`].
     pub watchdog: [u64; 2],
 }
@@ -64,9 +64,10 @@ pub(crate) fn combine(
     });
     let ranges = BTreeMap::from_iter(finished.filter_map(of_key));
     let estimates = ranges.iter().filter_map(|(key, &own)| {
-        let Range { figure, low, high } = worst_of_loads(key, own, &ranges);
-        let high = high.is_finite().then_some(high);
-        Some((key.to_string(), Estimate { fluid: run.metrics.get(key)?, figure, low, high }))
+        let Range { figure, low, high, spread } = worst_of_loads(key, own, &ranges);
+        let doubt = spread.map(|spread| Doubt { core: [low, high], spread });
+        let (fluid, high) = (run.metrics.get(key)?, high.is_finite().then_some(high));
+        Some((key.to_string(), Estimate { fluid, figure, low, high, doubt }))
     });
     let packets = || samples.iter().map(|sample| &sample.packets);
     let mut broken_promises = BTreeMap::<u8, BTreeSet<String>>::new();
@@ -75,7 +76,7 @@ pub(crate) fn combine(
     }
     let [overflow, lossy_drops, trimmed_packets] =
         std::array::from_fn(|kind| packets().map(|it| it.losses[kind]).sum());
-    let sampling = Sampling {
+    let mut sampling = Sampling {
         coverage,
         windows: samples.iter().map(listed).collect(),
         solos: solos.iter().map(|it| it.window.purpose.clone()).collect(),
@@ -91,7 +92,22 @@ pub(crate) fn combine(
     };
     let all = Vec::from_iter(samples.iter().chain(solos.iter().copied()));
     let watchdog = std::array::from_fn(|kind| all.iter().map(|it| it.packets.watchdog[kind]).sum());
-    Ok(Combined { sampling, watchdog })
+    Ok(Combined { sources: set_intervals(&mut sampling, run), sampling, watchdog })
+}
+
+/// Gives the estimates of a `sampling` their ends, and returns the sources of all the figures of its `run`.
+fn set_intervals(sampling: &mut Sampling, run: &FluidRun<'_>) -> Provenances {
+    let (engine, mut sources) = (Some(Engine::Sampled), run.sources.clone());
+    let summary =
+        Summary { engine, sampling: Some(Box::new(sampling.clone())), ..run.summary.clone() };
+    fabric_measure::estimates::apply(&summary, run.metrics.clone(), &mut sources);
+    for (key, source) in &sources {
+        let estimate = sampling.estimates.get_mut(&key.to_string()).filter(|it| it.doubt.is_some());
+        if let Some((estimate, [low, high])) = estimate.zip(source.interval) {
+            (estimate.low, estimate.high) = (low.0, high.0.is_finite().then_some(high.0));
+        }
+    }
+    sources
 }
 
 fn listed(sample: &Sample) -> SampledWindow {
@@ -126,54 +142,29 @@ fn estimate(
     fluid: f64,
 ) -> Option<Range> {
     use Metric::*;
-    let stretch_of = |tag: &str| stretch::of_tag(tag, run, samples);
-    if key.metric == VictimShare {
-        let control = stretch_of("control").map_or(1.0, |it| it.figure);
-        return Some(stretch_of("victim")?.for_a_tail().map(|it| fluid * control / it));
-    }
+    let stretch_of = |tag: &str| stretch::of_tag(tag, run, samples, solos);
     let tag = run.tag_of(key)?;
     let range = match key.metric {
         ReadP50 | ReadP99 | ReadMax | WriteP50 | WriteP99 | WriteMax => {
-            // The checkpoint of a job is far longer than a window.
-            let as_traffic =
-                || Some(run.with_fluid_interval(stretch_of(tag)?.map(|it| fluid * it), key));
-            return tails::estimate((tag, key.metric), fluid, run, samples, solos)
-                .or_else(as_traffic);
+            // The checkpoint of a job is far longer than a window, and its pace in one says little of its end.
+            return tails::estimate((tag, key.metric), fluid, run, samples, solos);
         }
-        IterationP99 => stretch_of(tag)?.for_a_tail().map(|it| fluid * it),
-        IterationTime | LastDelivery => {
-            let delays = run.network_times(tag, key.metric).into_iter().map(|(tag, time)| {
-                let unmeasured =
-                    match run.tags_under(tag).into_iter().all(|it| run.survey.is_off_network(it)) {
-                        true => stretch::OFF_NETWORK,
-                        false => stretch::UNMEASURED,
-                    };
-                stretch_of(tag).unwrap_or(unmeasured).map(|it| time * (it - 1.0))
-            });
-            stretch_of(tag)?;
-            let range =
-                delays.fold(Range::exactly(fluid), |sum, delay| sum.zip(delay, |a, b| a + b));
-            // The last read or write can be as far off as the slowest.
-            let tails = [ReadMax, WriteMax].into_iter().filter_map(|metric| {
-                let key = MetricKey::of_load(tag, metric);
-                let longest = run.metrics.get(&key)?;
-                Some(estimate(run, samples, solos, &key, longest)?.map(|it| fluid + it - longest))
-            });
-            // So can the last of other messages, since windows measure only their mean pace.
-            let longest = run.survey.longest_message(&run.tags_under(tag)).as_nanos() as f64;
-            let last =
-                Range::exactly(longest).widened(FLUID_TAIL_ERROR).map(|it| fluid + it - longest);
-            tails
-                .chain([last])
-                .fold(range, |range, tail| range.including(tail.low).including(tail.high))
+        IterationTime | IterationP99 | LastDelivery => {
+            let own = stretch_of(tag)?;
+            let metric = if key.metric == LastDelivery { LastDelivery } else { IterationTime };
+            let (mut delay, mut spreads, mut times) = (0.0, 0.0, f64::MIN_POSITIVE);
+            for (tag, time) in run.network_times(tag, metric) {
+                let stretch = stretch_of(tag);
+                delay += time * stretch.map_or(0.0, |it| it.figure - 1.0);
+                spreads += time * stretch.unwrap_or(own).spread?;
+                times += time;
+            }
+            Range::about(fluid + delay, spreads / times)
         }
         CollectiveTime | ExposedCommunication | CriticalCollectiveTime => {
             stretch_of(tag)?.map(|it| fluid * it)
         }
-        BusBandwidth => stretch_of(tag)?.map(|it| fluid / it),
-        BusBandwidthMin => stretch_of(tag)?.for_a_tail().map(|it| fluid / it),
-        // It is that of the worst group, and windows measure only the mean pace of all.
-        Throughput => run.with_fluid_interval(stretch_of(tag)?.map(|it| fluid / it), key),
+        BusBandwidth | BusBandwidthMin | Throughput => stretch_of(tag)?.map(|it| fluid / it),
         _ => return None,
     };
     let mut range = stalls::add(range, (tag, key.metric), run, samples);

@@ -1,30 +1,29 @@
-//! An estimate with its interval.
+//! An estimate, with what windows have left open about it.
 
-/// A tail or a worst case is less certain than a mean, by this factor each way.
-const TAIL_MARGIN: f64 = 1.08;
-
-/// A figure, and the least and the most that a packet run is expected to give for it.
+/// A figure, and the least and the most that the windows' measurements give for it.
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub(super) struct Range {
     pub figure: f64,
     pub low: f64,
     pub high: f64,
+    /// See [`fabric_records::Doubt::spread`]. Without one, the ends are final and get no measured width.
+    pub spread: Option<f64>,
 }
 
 impl Range {
     pub fn exactly(figure: f64) -> Self {
-        Self { figure, low: figure, high: figure }
+        Self { figure, low: figure, high: figure, spread: None }
     }
 
-    /// Returns the factor with the logarithm `mean`, give or take `margin`.
-    pub fn of_logarithm(mean: f64, margin: f64) -> Self {
-        Self { figure: mean, low: mean - margin, high: mean + margin }.map(libm::exp)
+    /// Returns a `figure` whose interval is to have the width that was measured for this `spread`.
+    pub fn about(figure: f64, spread: f64) -> Self {
+        Self { spread: Some(spread), ..Self::exactly(figure) }
     }
 
     /// Applies a `function` that only rises or only falls.
     pub fn map(self, function: impl Fn(f64) -> f64) -> Self {
         let [figure, a, b] = [self.figure, self.low, self.high].map(function);
-        Self { figure, low: a.min(b), high: a.max(b) }
+        Self { figure, low: a.min(b), high: a.max(b), ..self }
     }
 
     /// Combines two ranges by a `function` that rises with both.
@@ -33,6 +32,7 @@ impl Range {
             figure: function(self.figure, other.figure),
             low: function(self.low, other.low),
             high: function(self.high, other.high),
+            spread: self.spread.into_iter().chain(other.spread).reduce(f64::max),
         }
     }
 
@@ -44,9 +44,5 @@ impl Range {
     /// Widens the interval of a positive figure by a `factor` each way.
     pub fn widened(self, factor: f64) -> Self {
         Self { low: self.low / factor, high: self.high * factor, ..self }
-    }
-
-    pub fn for_a_tail(self) -> Self {
-        self.widened(TAIL_MARGIN)
     }
 }

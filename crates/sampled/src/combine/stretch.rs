@@ -1,47 +1,51 @@
 //! The *stretch* of some traffic: how many times as long packets took as the fluid model, to move the same
 //! bytes from the same state.
 
-use fabric_measure::estimates::FLUID_TRANSFER_ERROR;
+use fabric_measure::{Metric, MetricKey};
 
 use super::fluid_run::FluidRun;
 use super::range::Range;
 use crate::progress::Progress;
 use crate::sample::Sample;
 
-/// The stretch of traffic that no window has had.
-pub(super) const UNMEASURED: Range =
-    Range { figure: 1.0, low: 1.0 / FLUID_TRANSFER_ERROR, high: FLUID_TRANSFER_ERROR };
-
-/// The stretch of traffic that stays inside scale-up domains, which have no packets under either engine.
-pub(super) const OFF_NETWORK: Range = Range { figure: 1.0, low: 0.98, high: 1.02 };
-
 /// One window can show no more than this factor, because traffic that stands still in it may move just after.
 const MAX_STRETCH: f64 = 8.0;
 
-/// The standard deviation of one window's logarithm that is assumed before any has been measured. It counts as one
-/// window.
-const PRIOR_DEVIATION: f64 = 0.1;
+/// One window's stretch is mostly luck, so the fluid model's own figure counts as much as so many windows.
+const WINDOWS_OF_FLUID_MODEL: f64 = 4.0;
 
-/// An interval reaches so many standard errors each way.
-const STANDARD_ERRORS: f64 = 2.0;
+/// Measurements of a stretch.
+#[derive(Default)]
+pub(super) struct Stretches {
+    /// The logarithm and the weight of each.
+    all: Vec<(f64, f64)>,
+}
 
-/// A window begins in the fluid model's state, so it shows only a part of that model's error. An interval
-/// therefore reaches at least this share of the correction each way.
-pub(super) const SHARE_OF_CORRECTION: f64 = 0.5;
+impl Stretches {
+    pub fn add(&mut self, stretch: f64, weight: f64) {
+        self.all.push((libm::log(stretch), weight));
+    }
 
-/// The standard deviation over scenarios of the logarithm of a load's stretch, as far as windows can show it.
-const FLUID_DEVIATION: f64 = 0.05;
+    pub fn weight(&self) -> f64 {
+        self.all.iter().map(|it| it.1).sum()
+    }
 
-/// The same for the rest, which windows inherit or which is chaos. No number of windows reduces it. It is larger if
-/// senders keep the rates to which they were cut long before.
-const HIDDEN_DEVIATION: f64 = 0.04;
-const HIDDEN_DEVIATION_AFTER_CUTS: f64 = 0.06;
+    /// Returns Kish's effective number of measurements.
+    fn count(&self) -> f64 {
+        self.weight() * self.weight() / self.all.iter().map(|it| it.1 * it.1).sum::<f64>()
+    }
 
-/// One measurement of a stretch.
-#[derive(Clone, Copy)]
-pub(super) struct Measured {
-    pub stretch: f64,
-    pub weight: f64,
+    /// Returns their geometric mean together with a stretch of 1 that has the weight `of_fluid_model`.
+    pub fn mean(&self, of_fluid_model: f64) -> f64 {
+        let sum: f64 = self.all.iter().map(|(log, weight)| log * weight).sum();
+        libm::exp(sum / (self.weight() + of_fluid_model))
+    }
+
+    /// Returns the root mean square of their logarithms, in the same way.
+    pub fn disagreement(&self, of_fluid_model: f64) -> f64 {
+        let sum: f64 = self.all.iter().map(|(log, weight)| log * log * weight).sum();
+        (sum / (self.weight() + of_fluid_model)).sqrt()
+    }
 }
 
 /// Returns the stretch of traffic that has made this progress, unless it was idle under either engine.
@@ -51,53 +55,57 @@ pub(super) fn between(packets: Progress, fluid: Progress) -> Option<f64> {
     (is_busy && !stretch.is_nan()).then(|| stretch.clamp(1.0 / MAX_STRETCH, MAX_STRETCH))
 }
 
-/// Returns the stretch of the traffic that counts for `tag`, unless no window has had any.
-pub(super) fn of_tag(tag: &str, run: &FluidRun<'_>, samples: &[Sample]) -> Option<Range> {
-    let tags = run.tags_under(tag);
-    // The jobs of one window share its luck, so they count as one measurement.
-    let measured = samples.iter().filter_map(|sample| {
-        let (mut logarithms, mut weights) = (0.0, 0.0);
-        for (part, &fluid) in sample.fluid.iter().filter(|(part, _)| tags.contains(&part.tag)) {
-            if let Some(&packets) = sample.packets.progress.get(part)
-                && let Some(stretch) = between(packets, fluid)
-            {
-                let weight = fluid.busy.min(packets.busy).as_picos() as f64;
-                logarithms += weight * libm::log(stretch);
-                weights += weight;
-            }
-        }
-        (weights > 0.0)
-            .then(|| Measured { stretch: libm::exp(logarithms / weights), weight: weights })
+/// Returns the stretch of the traffic that counts for `tag`, unless it has had no packets.
+///
+/// A solo gives that of the share of a collective's time that it takes by itself, and windows that of the rest.
+pub(super) fn of_tag(
+    tag: &str,
+    run: &FluidRun<'_>,
+    samples: &[Sample],
+    solos: &[&Sample],
+) -> Option<Range> {
+    let (windows, solo) = (of_windows(tag, run, samples), of_solo(tag, run, solos));
+    let of_windows = Some(windows).filter(|it| it.weight() > 0.0).map(|it| {
+        let of_fluid_model = WINDOWS_OF_FLUID_MODEL * it.weight() / it.count();
+        (it.mean(of_fluid_model), it.disagreement(0.0))
     });
-    let hidden =
-        if run.has_lasting_rate_cuts() { HIDDEN_DEVIATION_AFTER_CUTS } else { HIDDEN_DEVIATION };
-    mean(&Vec::from_iter(measured), FLUID_DEVIATION, hidden)
+    of_windows.or(solo)?;
+    let ((others, disagreement), (own, share)) =
+        (of_windows.unwrap_or((1.0, 0.0)), solo.unwrap_or((1.0, 0.0)));
+    let of = |metric| run.metrics.get(MetricKey::of_load(tag, metric));
+    // A mean that one slow collective decides is as much a matter of luck as that is.
+    let unevenness = of(Metric::BusBandwidth).zip(of(Metric::BusBandwidthMin));
+    let unevenness = unevenness.map_or(0.0, |(mean, least)| libm::log(mean / least));
+    let spread = share * libm::log(own).abs() + (1.0 - share) * disagreement.max(unevenness / 2.0);
+    Some(Range::about(share * own + (1.0 - share) * others, spread))
 }
 
-/// Returns the weighted geometric mean with its interval, unless nothing has any weight. Before any window,
-/// its logarithm is expected to be 0 with the standard deviation `fluid_deviation`. The true figure differs from it by
-/// a further error, which has the standard deviation `hidden`.
-pub(super) fn mean(all: &[Measured], fluid_deviation: f64, hidden: f64) -> Option<Range> {
-    let weights: f64 = all.iter().map(|it| it.weight).sum();
-    let weighted = |of: &dyn Fn(f64) -> f64| {
-        all.iter().map(|it| it.weight * of(libm::log(it.stretch))).sum::<f64>() / weights
-    };
-    let mean = weighted(&|log| log);
-    // Kish's effective number of samples.
-    let count = weights * weights / all.iter().map(|it| it.weight * it.weight).sum::<f64>();
-    // A mean that is far from 0 is itself a sign of noise, unless many windows agree on it.
-    let of_prior = PRIOR_DEVIATION * PRIOR_DEVIATION + mean * mean;
-    let variance = weighted(&|log| (log - mean) * (log - mean)) + of_prior / count;
-    // The normal posterior: a mean that is mostly noise moves the fluid model's figure little.
-    let (expected, noise) = (fluid_deviation * fluid_deviation, variance / count);
-    let trust = expected / (expected + noise);
-    let margin = STANDARD_ERRORS * (trust * noise + hidden * hidden).sqrt();
-    let margin = margin.max(SHARE_OF_CORRECTION * trust * mean.abs());
-    // The fluid model is now and then much further off than a normal prior allows, so the windows may be right.
-    let mut range = Range::of_logarithm(trust * mean, margin).including(libm::exp(mean));
-    // Windows that contradict that model do not vouch for it on the other side either.
-    if (1.0 - trust) * mean.abs() > margin {
-        range = range.including(UNMEASURED.low).including(UNMEASURED.high);
+fn of_windows(tag: &str, run: &FluidRun<'_>, samples: &[Sample]) -> Stretches {
+    let (tags, mut all) = (run.tags_under(tag), Stretches::default());
+    for sample in samples {
+        // The jobs of one window share its luck, so they count as one measurement.
+        let mut own = Stretches::default();
+        for (part, &fluid) in sample.fluid.iter().filter(|(part, _)| tags.contains(&part.tag)) {
+            if let Some(stretch) =
+                sample.packets.progress.get(part).and_then(|&it| between(it, fluid))
+            {
+                own.add(stretch, fluid.bytes.max(1) as f64);
+            }
+        }
+        if own.weight() > 0.0 {
+            all.add(own.mean(0.0), own.weight());
+        }
     }
-    (weights > 0.0).then_some(range)
+    all
+}
+
+/// Returns the stretch of the collective with this `tag` when it was alone, and the share of its time in the `run` that it
+/// then took. A solo that has lost packets shows only its luck.
+fn of_solo(tag: &str, run: &FluidRun<'_>, solos: &[&Sample]) -> Option<(f64, f64)> {
+    let key = &MetricKey::of_load(tag, Metric::CollectiveTime);
+    let mut whole = solos.iter().filter(|it| it.packets.figures.get(Metric::Drops) == Some(0.0));
+    let (alone, packets) =
+        whole.find_map(|it| it.fluid_figures.get(key).zip(it.packets.figures.get(key)))?;
+    let (stretch, share) = (packets / alone, (alone / run.metrics.get(key)?).min(1.0));
+    stretch.is_normal().then(|| (stretch.clamp(1.0 / MAX_STRETCH, MAX_STRETCH), share))
 }

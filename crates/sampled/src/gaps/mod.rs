@@ -31,9 +31,11 @@ mod usage;
 mod waiting;
 mod windows;
 
+use std::collections::BTreeMap;
+
 use fabric_model::Experiment;
-use fabric_model::units::Duration;
-use fabric_records::{Effect, Estimation, Gap};
+use fabric_model::units::{Bytes, Duration};
+use fabric_records::{Effect, Estimation, Gap, Waiting};
 
 pub(crate) use changes::stale_spans;
 pub(crate) use exposure::{Exposure, ExposureMeter};
@@ -61,6 +63,8 @@ pub(crate) struct Evidence<'a> {
     pub experiment: &'a Experiment,
     pub usage: &'a Usage,
     pub meter: Option<&'a ExposureMeter<'a>>,
+    /// See [`Estimation::waiting`].
+    pub waiting: &'a BTreeMap<String, Waiting>,
     /// Only a sampled run has these. The samples are those of windows and of solos.
     pub survey: Option<&'a Survey>,
     pub samples: &'a [&'a Sample],
@@ -84,11 +88,18 @@ pub(crate) fn find(evidence: &Evidence<'_>) -> Estimation {
         "packets may not have finished at the time in `until`",
         &[Effect::Worse, Effect::Undelivered],
     );
+    let (fabric, deepest) =
+        (&experiment.fabric, usage.switches.iter().map(|it| Bytes(it.peak_queue as u64)).max());
+    let queueing =
+        fabric.topology.cables().filter_map(|it| Some(it.rate.byte_time().times(deepest?)));
     Estimation {
+        longest_queueing_ns: queueing.max().unwrap_or_default().as_nanos(),
+        hosts: fabric.topology.hosts().count() as u32,
+        scheme: fabric.scheme.name().to_owned(),
         step_ns: usage.observed.step.as_nanos(),
         step_bytes: usage.switches.iter().map(|it| it.step_bytes as u64).max().unwrap_or(0),
         gaps: gaps.0,
-        waiting: Default::default(),
+        waiting: evidence.waiting.clone(),
     }
 }
 

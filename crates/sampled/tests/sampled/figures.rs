@@ -239,6 +239,30 @@ fn the_solo_of_a_large_run_has_the_steps_of_that_run_and_so_corrects_all_of_thei
 }
 
 #[test]
+fn a_read_is_timed_to_its_delivery_although_its_acks_wait_behind_other_data() {
+    let text = "topology = { kind = 'star', hosts = 16 }
+        reads = [{ servers = '8-11', clients = '0', count = 200, bytes = '16KiB', every = '50us' }]
+        writes = [{ servers = '8', clients = '1-3', count = 3, in_turn = true, bytes = '40MB' }]
+        nic.ack_priority = 3
+        requirements.read_p50 = 'under 1s'";
+    assert_near(("dctcp", text), SAMPLED, ReadP50, 0.03);
+}
+
+#[test]
+fn the_solo_of_a_collective_corrects_what_the_fluid_model_gets_wrong_in_each_iteration() {
+    let text = "topology = { kind = 'rail-optimised', rate = '400Gbps', servers_per_leaf = 4 }
+        servers = { count = 6, gpus = 8 }
+        training = [{ ranks = 48, bytes = '64MiB', iterations = 10, compute = '5ms' }]
+        fluid_steps = 'long'";
+    let [fluid, sampled, packets] = [FLUID, SAMPLED, &[]]
+        .map(|it| run_under("hpcc", text, it).metrics.get(BusBandwidth).unwrap());
+    assert!(
+        2.0 * (sampled - packets).abs() < (fluid - packets).abs(),
+        "{fluid} and {sampled} for {packets}"
+    );
+}
+
+#[test]
 fn a_clear_to_send_that_joins_a_draining_queue_waits_only_for_what_is_left_of_it() {
     let text = "seed = 860388
         topology = { kind = 'star', hosts = 32, rate = '100Gbps' }

@@ -2,6 +2,7 @@
 
 use fabric_measure::Metric::*;
 use fabric_measure::MetricKey;
+use itertools::Itertools;
 
 use crate::gaps::{FLUID, SAMPLED, interval, run, run_under};
 
@@ -70,4 +71,43 @@ fn a_solo_does_not_vouch_for_what_a_job_does_to_its_reads() {
         requirements = { read_p99 = 'under 400us' }";
     assert!(run(text, &[]).metrics.get(ReadP99) > Some(400e3));
     assert!(interval(&run(text, SAMPLED), ReadP99)[1] > 400e3);
+}
+
+/// Whether the one read meets a queue, or waits on its QP behind a message, depends on when the background's messages end.
+fn small_read_beside_background(seed: u64, within: &str) -> String {
+    format!(
+        "seed = {seed}
+         topology = {{ kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 2, rate = '100Gbps' }}
+         background = [{{ hosts = '5,17,31,2,16,19,6,28,20,0,26,25,27,21,12,9', load = 0.6, duration = '1ms', pairs = false, bytes = '2MB' }}]
+         reads = [{{ servers = '26,21,19,15,25,27,13,4,22,16,7,6', clients = '24,14,31,2', count = 1, bytes = '4kB', within = '{within}' }}]
+         nic = {{ rto = '10ms', timeout_action = 'probe' }}\n"
+    )
+}
+
+#[test]
+fn a_few_reads_can_meet_the_deepest_queue_of_another_load() {
+    for (scheme, seed) in ["dctcp", "swift", "hpcc"].into_iter().cartesian_product(55..65) {
+        let text = &small_read_beside_background(seed, "1.5ms");
+        let packets = run_under(scheme, text, &[]).metrics.get(ReadMax).unwrap();
+        for engine in [FLUID, SAMPLED] {
+            let outcome = run_under(scheme, text, engine);
+            let Some(evidence) = outcome.sources[&ReadMax.into()].evidence else { continue };
+            assert!(
+                packets <= evidence.core[1].0,
+                "{scheme} {seed}: {packets} is beyond {evidence:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn an_unsure_limit_on_a_few_reads_is_decided_by_packets_from_the_start() {
+    for (scheme, seed, within, limit) in
+        [("dctcp", 59, "1.5ms", 21), ("hpcc-pint", 985065, "2ms", 49)]
+    {
+        let text = small_read_beside_background(seed, within)
+            + &format!("requirements.read_max = 'under {limit}us'");
+        let packets = run_under(scheme, &text, &[]).metrics.get(ReadMax).unwrap();
+        assert_eq!(interval(&run_under(scheme, &text, SAMPLED), ReadMax), [packets; 2], "{scheme}");
+    }
 }

@@ -52,7 +52,8 @@ mod tests {
     #[test]
     fn a_fluid_figure_passes_only_with_room_for_the_error_that_windows_have_shown() {
         let with_read = |ms: f64| run_with(1, [(Metric::ReadP99, ms * 1e6)].into_iter().collect());
-        let known = Estimate { fluid: 10e6, figure: 12e6, low: 11e6, high: Some(15e6) };
+        let known =
+            Estimate { fluid: 10e6, figure: 12e6, low: 11e6, high: Some(15e6), doubt: None };
         let mut sampled = with_read(12.0);
         sampled.summary.sampling = Some(Box::new(Sampling {
             estimates: [("read_p99".to_owned(), known)].into(),

@@ -3,6 +3,7 @@
 //! Their fabrics are small, so that a packet run takes seconds. They last about a hundred windows, so that a
 //! sampled run leaves most of the time to the fluid model, as it does on a large fabric.
 
+use fabric_engine::Placement;
 use fabric_model::random::Random;
 use fabric_scenario::{Request, Scenario};
 use serde::Serialize;
@@ -26,6 +27,8 @@ pub enum Theme {
     Hall,
     /// A collective and reads on 32 hosts, under any scheme, with drawn settings and faults.
     Varied,
+    /// One or two loads of any kind on 32 hosts of any fabric, under any scheme.
+    Mixed,
 }
 
 const THEMES: [Theme; 5] =
@@ -65,7 +68,7 @@ impl Dice {
 }
 
 impl Drawn {
-    /// Any 20 consecutive numbers have each theme but the last two under each scheme.
+    /// Any 20 consecutive numbers have each theme but the last three under each scheme.
     pub fn new(number: u64) -> Self {
         Self::of_theme(number, THEMES[(number % THEMES.len() as u64) as usize])
     }
@@ -82,7 +85,10 @@ impl Drawn {
                 let loads = reads(sizes, dice) + &background(sizes, dice);
                 (vec![OF_READS, OF_BACKGROUND], clos(sizes, dice) + &loads)
             }
-            Theme::Varied => return Self::varied(number, &mut dice.0),
+            Theme::Varied => {
+                return Self::accepted(number, theme, || super::varied::draw(&mut dice.0));
+            }
+            Theme::Mixed => return Self::accepted(number, theme, || super::mixed::draw(dice)),
             Theme::Experts => (vec![OF_EXPERTS], experts(sizes, dice)),
             Theme::Hall => {
                 (vec![OF_HALL], hall_fabric(dice) + &hall_jobs(dice) + &hall_storage(dice))
@@ -114,16 +120,29 @@ impl Drawn {
     }
 
     /// Draws again for as long as the scenario is refused.
-    fn varied(number: u64, random: &mut Random) -> Self {
+    fn accepted(
+        number: u64,
+        theme: Theme,
+        mut draw: impl FnMut() -> (&'static str, String),
+    ) -> Self {
         loop {
-            let (scheme, text) = super::varied::draw(random);
+            let (scheme, text) = draw();
             let toml = format!(
                 "name = 'varied-{number}'\nschemes = ['{scheme}']\nseed = {number}\n{text}"
             );
             if is_accepted(&toml) {
-                return Self { number, theme: Theme::Varied, scheme: scheme.to_owned(), toml };
+                return Self { number, theme, scheme: scheme.to_owned(), toml };
             }
         }
+    }
+
+    /// Returns why the fluid engine cannot simulate it, if it cannot.
+    pub(super) fn refusal(&self) -> Result<Option<String>, crate::Error> {
+        let experiment =
+            self.load(vec!["engine=fluid".to_owned()])?.build(&self.scheme, self.number)?;
+        Ok(fabric_sampled::check_engine(&experiment, &Placement::Threads(1))
+            .err()
+            .map(|it| it.to_string()))
     }
 
     /// Loads the scenario, with `sets` laid over it.

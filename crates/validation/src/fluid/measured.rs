@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use fabric_measure::{Figure, MetricKey, Metrics, Setup};
-use fabric_records::{Records, Status};
+use fabric_measure::{Figure, MetricKey, Metrics, Provenances, Setup};
+use fabric_records::{Estimation, Records, Status};
 use fabric_scenario::Scenario;
 
 use super::{Drawn, Estimate};
@@ -54,6 +54,9 @@ pub(super) struct Measured {
     pub seconds: f64,
     pub coverage: f64,
     pub has_solo: bool,
+    /// What an estimate rests on. A table of runs keeps neither of these.
+    pub sources: Provenances,
+    pub estimation: Option<Box<Estimation>>,
 }
 
 impl Measured {
@@ -75,6 +78,8 @@ impl Measured {
             seconds: summary.wall_seconds,
             coverage: summary.coverage(),
             has_solo: summary.sampling.as_ref().is_some_and(|it| !it.solos.is_empty()),
+            sources,
+            estimation: summary.estimation.clone(),
         })
     }
 

@@ -9,8 +9,10 @@
 pub mod corpus;
 mod draw;
 mod measured;
+mod mixed;
 pub mod render;
 mod varied;
+pub mod widths;
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -61,6 +63,9 @@ pub struct Case {
     pub has_solo: bool,
     /// The figures that its requirements name.
     pub figures: Vec<Comparison>,
+    /// All its figures that have a width.
+    #[serde(skip)]
+    pub observations: Vec<widths::Observation>,
 }
 
 /// One figure under all three engines.
@@ -92,8 +97,15 @@ pub struct Estimate {
 }
 
 impl Case {
-    fn new(drawn: Drawn, figures: Vec<Comparison>, [_, sampled, large]: &[Measured; 3]) -> Self {
+    fn new(
+        drawn: Drawn,
+        figures: Vec<Comparison>,
+        packets: &[Measured],
+        estimates: &[Measured; 3],
+    ) -> Self {
+        let [_, sampled, large] = estimates;
         Self {
+            observations: widths::Observation::all(drawn.number, packets, estimates),
             drawn,
             figures,
             coverage: sampled.coverage,
@@ -186,6 +198,34 @@ pub fn validate(plan: &Plan, on_progress: &(dyn Fn(f64) + Sync)) -> Result<Vec<C
     })
 }
 
+/// Runs a [mixed](Theme::Mixed) scenario for each of the `numbers`, and returns all its estimates beside three packet runs.
+/// One that an engine refuses is left out. `on_progress` gets the share of the scenarios that are done.
+pub fn observe_mixed(
+    numbers: Range<u64>,
+    coverage: &str,
+    threads: usize,
+    on_progress: &(dyn Fn(f64) + Sync),
+) -> Result<Vec<widths::Observation>, Error> {
+    let (numbers, done) = (Vec::from_iter(numbers), AtomicUsize::new(0));
+    let latency_ns = fabric_model::settings::SwitchSettings::default().latency.as_nanos();
+    let observe = |&number: &u64| {
+        let drawn = Drawn::of_theme(number, Theme::Mixed);
+        on_progress(done.fetch_add(1, Ordering::Relaxed) as f64 / numbers.len() as f64);
+        if drawn.refusal()?.is_some() {
+            return Ok(Vec::new());
+        }
+        let exact = [0, 1, 2].map(|more| Variant::exact(latency_ns + more));
+        let variants = Variant::estimates(coverage).into_iter().chain(exact);
+        let runs = variants.map(|it| Measured::of(&drawn, &it)).collect::<Result<Vec<_>, _>>()?;
+        let (estimates, packets) = runs.split_at(3);
+        Ok(widths::Observation::all(number, packets, estimates))
+    };
+    let all = on_threads(threads, || {
+        numbers.par_iter().with_max_len(1).map(observe).collect::<Result<Vec<_>, Error>>()
+    })?;
+    Ok(all.concat())
+}
+
 fn compare(drawn: Drawn, plan: &Plan, on_run: &(dyn Fn() + Sync)) -> Result<Case, Error> {
     let latency_ns = fabric_model::settings::SwitchSettings::default().latency.as_nanos();
     let exact = (0..=plan.packet_runs).rev().map(|more| Variant::exact(latency_ns + more));
@@ -202,7 +242,7 @@ fn compare(drawn: Drawn, plan: &Plan, on_run: &(dyn Fn() + Sync)) -> Result<Case
         let further_packet_run = Some(*further.figures.get(&key)?);
         Some(Comparison { further_packet_run, ..Comparison::new(key, packets, limits, estimates)? })
     });
-    Ok(Case::new(drawn, figures.collect(), estimates))
+    Ok(Case::new(drawn, figures.collect(), packets, estimates))
 }
 
 /// Returns the limits to try for a `metric`: "none" for a count, and otherwise one on each side of the median of

@@ -73,10 +73,9 @@ const FAULTS: &[&str] = &[
 
 /// Returns a scheme, and the text of a scenario without its name, scheme and seed. Its settings may contradict each other.
 pub(super) fn draw(random: &mut Random) -> (&'static str, String) {
-    let schemes = Vec::from_iter(AnyScheme::all().into_iter().map(|it| it.name()));
     let (changes, has_fault) = (random.below(4), random.below(3) == 0);
     let mut one_of = |choices: &[&'static str]| choices[random.below(choices.len())];
-    let mut text = format!(
+    let text = format!(
         "topology = {{ {}, {} }}\n\
          training = [{{ ranks = '4-19', collective = '{}', bytes = '{}', iterations = 3 }}]\n\
          reads = [{{ servers = '16-31', clients = '0-1', count = 8, within = '2ms', bytes = '{}' }}]\n\
@@ -88,6 +87,19 @@ pub(super) fn draw(random: &mut Random) -> (&'static str, String) {
         one_of(&["64KiB", "1MiB", "8MiB"]),
         one_of(&["4kB", "64KiB", "512KiB"]),
     );
+    let (scheme, more) = scheme_and_changes(random, changes, has_fault);
+    (scheme, text + &more)
+}
+
+/// Returns any scheme, and the keys of so many `changes` to the settings and perhaps of a fault.
+pub(super) fn scheme_and_changes(
+    random: &mut Random,
+    changes: usize,
+    has_fault: bool,
+) -> (&'static str, String) {
+    let schemes = Vec::from_iter(AnyScheme::all().into_iter().map(|it| it.name()));
+    let mut one_of = |choices: &[&'static str]| choices[random.below(choices.len())];
+    let mut text = String::new();
     if has_fault {
         text += &format!(
             "faults = [{{ {}, at = '{}' }}]\n",

@@ -77,6 +77,11 @@ impl Collective {
         })
     }
 
+    /// Ends the job after one iteration of each size.
+    pub fn keep_one_iteration(&mut self) {
+        self.iterations_per_size = 1;
+    }
+
     /// Returns the job's ranks.
     pub fn communicator(&self) -> &Communicator {
         &self.communicator

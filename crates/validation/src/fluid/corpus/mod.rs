@@ -10,7 +10,6 @@ mod table;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
-use fabric_engine::Placement;
 use fabric_measure::{Figure, Metric, MetricKey, Unit};
 use fabric_model::random::Random;
 use fabric_scenario::{Better, Request, Scenario};
@@ -117,18 +116,19 @@ impl Corpus {
         let (mut marks, mut jobs) = (Vec::new(), Vec::new());
         let entries = self.entries.iter().filter(|it| it.refusal.is_none());
         for entry in entries.clone() {
-            let of_entry = entry.marks(&self.results(&entry.exact_jobs(), &exact)?);
+            let packets = self.results(&entry.exact_jobs(), &exact)?;
+            let of_entry = entry.marks(&packets);
             jobs.extend(entry.estimate_jobs(coverage, &of_entry));
-            marks.push(of_entry);
+            marks.push((of_entry, packets));
         }
         let table = run_missing(&jobs, kept, work)?;
         let cases = entries.zip(marks).zip(jobs.as_chunks().0);
-        let cases = cases.map(|((entry, marks), jobs)| {
+        let cases = cases.map(|((entry, (marks, runs)), jobs)| {
             let estimates = self.results(jobs, &table)?;
             let figures = marks.into_iter().filter_map(|Mark { key, packets, limit }| {
                 Comparison::new(key, packets, Vec::from_iter(limit), &estimates)
             });
-            Ok(Case::new(entry.drawn.clone(), figures.collect(), &estimates))
+            Ok(Case::new(entry.drawn.clone(), figures.collect(), &runs, &estimates))
         });
         cases.collect()
     }
@@ -148,21 +148,13 @@ impl Entry {
             Scenario::load(&Request { scenario: Some(path.to_owned()), ..Request::default() })?;
         let toml = std::fs::read_to_string(path).map_err(|error| Error::about(path, error))?;
         let number = scenario.seed();
-        let sets = vec!["engine=fluid".to_owned()];
-        let fluid =
-            Scenario::load(&Request { text: Some(toml.clone()), sets, ..Request::default() })?;
         let entries = scenario.labels().iter().map(|label| {
-            let checked =
-                fabric_sampled::check_engine(&fluid.build(label, number)?, &Placement::Threads(1));
+            let drawn =
+                Drawn { number, theme: Theme::Hall, scheme: label.clone(), toml: toml.clone() };
             Ok(Self {
-                refusal: checked.err().map(|it| it.to_string()),
+                refusal: drawn.refusal()?,
                 hall: path.file_stem().unwrap_or_default().to_string_lossy().into_owned(),
-                drawn: Drawn {
-                    number,
-                    theme: Theme::Hall,
-                    scheme: label.clone(),
-                    toml: toml.clone(),
-                },
+                drawn,
                 latency_ns: scenario
                     .build(label, number)?
                     .fabric

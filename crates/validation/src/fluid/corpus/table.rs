@@ -137,6 +137,8 @@ fn row_of(cells: &Cells) -> Result<(RunName, Row), String> {
         seconds: parse(cells, "seconds")?,
         coverage: parse(cells, "coverage")?,
         has_solo: parse(cells, "solo")?,
+        sources: Default::default(),
+        estimation: None,
     };
     let name = RunName {
         hall: parse(cells, "hall")?,

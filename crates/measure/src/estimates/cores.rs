@@ -1,0 +1,148 @@
+//! The *core* of an interval: how far a figure can be from that of packets although the model has no error.
+//!
+//! Each allowance here follows from the run's own figures. The measured [widths](super::widths) come on top.
+
+use fabric_records::{Engine, Load, LoadKind, Summary};
+
+use super::widths::Width;
+use crate::{Metric, MetricKey, Metrics, Unit};
+
+/// With fewer operations, the 99th percentile is only the slowest.
+const MIN_OPERATIONS_FOR_P99: u64 = 100;
+
+/// One figure of the fluid model, among the others of its run.
+#[derive(Clone, Copy)]
+pub(super) struct Subject<'a> {
+    pub metric: Metric,
+    /// The load that has the figure, which for one of the whole run is the worst.
+    pub tag: Option<&'a str>,
+    pub fluid: f64,
+    pub all: &'a Metrics,
+    pub run: &'a Summary,
+}
+
+/// Returns whether a `metric` of the load with this `tag` is a time of so few reads or writes that the luck of one decides it.
+pub fn rests_on_few_operations(metric: Metric, tag: &str, run: &Summary) -> bool {
+    let mut loads = run.loads.iter().filter(|it| it.tag == tag);
+    is_of_operations(metric) && loads.any(|it| it.operations < MIN_OPERATIONS_FOR_P99)
+}
+
+fn is_of_operations(metric: Metric) -> bool {
+    use Metric::*;
+    matches!(metric, ReadP50 | ReadP99 | ReadMax | WriteP50 | WriteP99 | WriteMax)
+}
+
+impl<'a> Subject<'a> {
+    /// Returns another figure of the same load.
+    pub fn sibling(self, metric: Metric) -> Option<f64> {
+        self.all.get(MetricKey { load: self.tag.map(str::to_owned), metric })
+    }
+
+    /// Returns the loads that have its tag, or whose traffic has.
+    fn loads(self) -> impl Iterator<Item = &'a Load> {
+        self.run.loads.iter().filter(move |load| {
+            let tags = if let LoadKind::Job { tags, .. } = &load.kind { &tags[..] } else { &[] };
+            self.tag.is_none_or(|tag| load.tag == tag || tags.iter().any(|it| it == tag))
+        })
+    }
+
+    pub fn is_of_a_job(self) -> bool {
+        self.loads().any(|it| matches!(it.kind, LoadKind::Job { .. } | LoadKind::Collective { .. }))
+    }
+
+    /// Returns the time that an iteration of its job spends on the network.
+    fn communication_ns(self) -> Option<f64> {
+        use Metric::*;
+        let parts = [ExposedCommunication, CriticalCollectiveTime, CollectiveTime];
+        parts.into_iter().filter_map(|it| self.sibling(it)).reduce(f64::max)
+    }
+
+    /// See [`super::Evidence::network_share`].
+    pub fn network_share(self) -> f64 {
+        let is_iteration = matches!(self.metric, Metric::IterationTime | Metric::IterationP99);
+        let share = self.communication_ns().filter(|_| is_iteration).map(|it| it / self.fluid);
+        share.filter(|it| it.is_normal()).map_or(1.0, |it| it.min(1.0))
+    }
+
+    /// See [`super::Evidence::busy_ns`].
+    pub fn busy_ns(self) -> f64 {
+        let operations = self.loads().map(|it| it.operations).min().unwrap_or(1);
+        let each = [Metric::ReadP50, Metric::WriteP50].into_iter().find_map(|it| self.sibling(it));
+        let busy = self.communication_ns().filter(|_| !is_of_operations(self.metric)).or(each);
+        busy.filter(|it| it.is_finite() && self.tag.is_some())
+            .map_or(0.0, |it| it * operations as f64)
+    }
+
+    /// Returns the core of a `figure`, for which windows have already left open all that is between these `ends`.
+    /// Its luck is left out if its width was measured on halls, whose errors include that.
+    pub fn core(self, figure: f64, ends: [f64; 2], has_luck: bool) -> [f64; 2] {
+        let luck =
+            [self.at_any_time(figure), self.with_skew(figure)].map(|it| it.filter(|_| has_luck));
+        let others = [self.with_waits(figure), self.on_any_critical_path()];
+        let all = others.into_iter().chain(luck).flatten();
+        let [low, high] = all.fold(ends, |[low, high], it| [low.min(it[0]), high.max(it[1])]);
+        let step = self.resolution().filter(|_| high > 0.0 || self.metric.unit() == Unit::Bytes);
+        [(low - step.unwrap_or_default()).max(0.0), high + step.unwrap_or_default()]
+    }
+
+    /// The fluid model knows no time more exactly than a step, and no queue more exactly than the bytes of a step. Windows
+    /// begin in its state.
+    fn resolution(self) -> Option<f64> {
+        let estimation = self.run.estimation.as_ref()?;
+        match self.metric.unit() {
+            Unit::Nanoseconds => Some(estimation.step_ns as f64),
+            Unit::Bytes => Some(estimation.step_bytes as f64),
+            _ => None,
+        }
+    }
+
+    /// Other loads have their queues and their phases at other times with packets, and a window inherits the fluid model's
+    /// timing of them. So a few reads or writes can meet no congestion, or the worst of the run: its deepest queue, and the
+    /// slowdown of its slowest load.
+    fn at_any_time(self, figure: f64) -> Option<[f64; 2]> {
+        let tag = self.tag.filter(|tag| rests_on_few_operations(self.metric, tag, self.run))?;
+        self.run.loads.iter().find(|it| it.tag != tag)?;
+        let (worst, own) = (self.all.get(Metric::SlowdownP99)?, self.sibling(Metric::SlowdownP99)?);
+        let queue_ns = self.run.estimation.as_ref()?.longest_queueing_ns as f64;
+        Some([figure / own, (self.fluid * worst / own).max(figure + queue_ns)])
+            .filter(|_| own.is_finite())
+    }
+
+    /// A read or a write that waits on its QP behind a long message inherits the whole error of that message.
+    fn with_waits(self, figure: f64) -> Option<[f64; 2]> {
+        let key = MetricKey::of_load(self.tag?, self.metric).to_string();
+        let waiting = self.run.estimation.as_ref()?.waiting.get(&key)?;
+        let is_decisive = waiting.fluid_ns as f64 >= self.fluid;
+        let earlier =
+            if is_decisive { waiting.fluid_ns.saturating_sub(waiting.least_ns) } else { 0 };
+        Some([figure - earlier as f64, waiting.most_ns as f64 + figure - self.fluid])
+    }
+
+    /// Where several kinds of traffic overlap, a microsecond can move the critical path from one to another. So one kind can
+    /// have none of that path, or the part of the others too.
+    fn on_any_critical_path(self) -> Option<[f64; 2]> {
+        let of_loads =
+            self.all.iter().filter(|(key, _)| key.metric == self.metric && key.load.is_some());
+        let times = Vec::from_iter(of_loads.map(|it| it.1));
+        (self.metric == Metric::CriticalCollectiveTime && times.len() > 1)
+            .then(|| [0.0, times.iter().sum()])
+    }
+
+    /// A checkpoint is timed from the start of its first rank, and each rank starts when its own iteration ends. With packets
+    /// those starts can be nearer together or further apart, by as much as an iteration can be off.
+    fn with_skew(self, figure: f64) -> Option<[f64; 2]> {
+        let job =
+            self.tag?.strip_suffix("-checkpoint").filter(|_| is_of_operations(self.metric))?;
+        let network_ns =
+            Self { tag: Some(job), ..self }.communication_ns().filter(|it| it.is_finite())?;
+        let skew = network_ns * (fluid_error_of_transfers() - 1.0);
+        Some([figure - skew, figure + skew])
+    }
+}
+
+/// Returns the factor by which the fluid model may be off in the time of a large transfer, as in a hall's collective.
+pub fn fluid_error_of_transfers() -> f64 {
+    let mut rows =
+        Width::all().filter(|it| (it.engine, it.metric) == (Engine::Fluid, Metric::CollectiveTime));
+    rows.next().map_or(f64::INFINITY, |it| libm::exp(it.usual * it.below.max(it.above)))
+}

@@ -1,0 +1,138 @@
+//! The measured errors of the estimates, from which their intervals get their widths.
+//!
+//! `fabric-bench validate intervals` writes `widths.csv`. It has rows for each engine and metric: a narrow one for runs
+//! that are like the halls on which it was measured, and a wide one for any run. `docs/engines.md` gives the method.
+
+use std::sync::LazyLock;
+
+use fabric_records::{Engine, Estimation};
+use serde::{Deserialize, Serialize};
+
+use crate::{Figure, Metric};
+
+static WIDTHS: LazyLock<Vec<Width>> = LazyLock::new(|| {
+    let rows = csv::Reader::from_reader(&include_bytes!("widths.csv")[..]).into_deserialize();
+    rows.collect::<Result<_, _>>().expect("the table is generated, and a test reads it")
+});
+
+/// What a run shows about the error of one of its figures.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Evidence {
+    /// The least and the most that the figure can be without any error of the model: by the length of a step, by the luck
+    /// of single messages, and by what windows have seen.
+    pub core: [Figure; 2],
+    /// The share of the figure that the network decides. Only that can be off.
+    pub network_share: f64,
+    /// How far the run's own measurements of the figure disagree, as a logarithm. It is 0 in a fluid run.
+    pub spread: f64,
+    /// For how long the network was busy with what the figure measures. Luck evens out over a long time.
+    pub busy_ns: f64,
+}
+
+/// One row of the table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Width {
+    /// The basis of the figures that it is for.
+    pub engine: Engine,
+    /// Their metric.
+    pub metric: Metric,
+    /// It is only for these schemes, which have spaces between them. If there are none, it is for any.
+    pub schemes: String,
+    /// It is only for runs with at least so many hosts.
+    pub least_hosts: u32,
+    /// It is only for figures with at least this [`Evidence::busy_ns`].
+    pub least_busy_ns: f64,
+    /// How many figures it was measured on.
+    pub figures: usize,
+    /// The share of such figures that its intervals hold.
+    pub confidence: f64,
+    /// The mean size of their errors.
+    pub usual: f64,
+    /// How much a figure's [`Evidence::spread`] says about its error. See [`Self::scale`].
+    pub weight_of_spread: f64,
+    /// How many scales an interval reaches below the core.
+    pub below: f64,
+    /// How many scales it reaches above.
+    pub above: f64,
+}
+
+impl Evidence {
+    /// Returns the logarithm of the factor by which the network's part must change for the core to reach an `exact` figure.
+    /// It is infinite if no factor does that.
+    pub fn error(self, exact: f64) -> f64 {
+        let nearest = exact.clamp(self.core[0].0, self.core[1].0);
+        match exact == nearest {
+            true => 0.0,
+            false => libm::log((1.0 + (exact / nearest - 1.0) / self.network_share).max(0.0)),
+        }
+    }
+
+    /// Returns the interval that allows for the errors of this `width`.
+    pub(super) fn ends(self, width: &Width) -> [f64; 2] {
+        let errors = [-width.below, width.above].map(|it| it * width.scale(self));
+        [0, 1].map(|end| self.core[end].0 * (1.0 + self.network_share * libm::expm1(errors[end])))
+    }
+}
+
+impl Width {
+    /// Returns the table. The rows of halls come before those for any run.
+    pub fn all() -> impl Iterator<Item = &'static Self> {
+        WIDTHS.iter()
+    }
+
+    /// Returns the first row that is for such a figure. Those of the fluid engine stand in for any that were not measured.
+    pub(super) fn of(
+        (engine, metric): (Engine, Metric),
+        busy_ns: f64,
+        run: Option<&Estimation>,
+    ) -> Option<&'static Self> {
+        let is_for_run = |row: &Self| {
+            let is_like = |run: &Estimation| {
+                run.hosts >= row.least_hosts && row.schemes.split(' ').any(|it| it == run.scheme)
+            };
+            row.is_for_any_run() || (busy_ns >= row.least_busy_ns && run.is_some_and(is_like))
+        };
+        let rows = || Self::all().filter(|row| row.metric == metric && is_for_run(row));
+        [engine, Engine::Fluid].into_iter().find_map(|it| rows().find(|row| row.engine == it))
+    }
+
+    /// Returns the unit in which the error of a figure with this `evidence` is counted. Measurements that agree thus make
+    /// an interval narrower than the average, and those that disagree make it wider.
+    pub fn scale(&self, evidence: Evidence) -> f64 {
+        self.usual + self.weight_of_spread * evidence.spread
+    }
+
+    /// Returns whether it makes no demands on a run.
+    pub fn is_for_any_run(&self) -> bool {
+        self.schemes.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_ends_of_an_interval_are_as_many_scales_from_the_core_as_its_width_says() {
+        let width = Width::of((Engine::Sampled, Metric::IterationTime), 0.0, None).unwrap();
+        let core = [90.0, 110.0].map(Figure);
+        let evidence = Evidence { core, network_share: 0.2, spread: 0.05, busy_ns: 0.0 };
+        let [low, high] = evidence.ends(width).map(|it| evidence.error(it) / width.scale(evidence));
+        assert!((low + width.below).abs() < 1e-9 && (high - width.above).abs() < 1e-9);
+        assert_eq!(evidence.error(100.0), 0.0);
+    }
+
+    #[test]
+    fn only_a_figure_that_is_like_those_of_the_halls_gets_their_width() {
+        let is_of_halls = |hosts, scheme: &str, busy_ns| {
+            let run = Estimation { hosts, scheme: scheme.to_owned(), ..Estimation::default() };
+            !Width::of((Engine::Sampled, Metric::ReadP99), busy_ns, Some(&run))
+                .unwrap()
+                .is_for_any_run()
+        };
+        assert!(is_of_halls(16_384, "hpcc", 1e9));
+        assert!(!is_of_halls(32, "hpcc", 1e9));
+        assert!(!is_of_halls(16_384, "hpcc-pint", 1e9));
+        assert!(!is_of_halls(16_384, "hpcc", 1e4));
+    }
+}

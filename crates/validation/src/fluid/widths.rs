@@ -1,0 +1,248 @@
+//! Turns the errors of estimates into the [widths](Width) of their intervals.
+//!
+//! An error is counted in units of its figure's [scale](Width::scale), and a width is a quantile of such errors.
+//!
+//! - The halls give rows that hold [`IN_HALLS`] of their figures. Such a row is only for runs that are like those halls.
+//! - All scenarios together give rows for any run. A wrong mark must be far rarer there than one in as many scenarios as
+//!   we can run, so the tail of the errors is extended to [`IN_ANY_RUN`].
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+use fabric_measure::estimates::{Evidence, Width};
+use fabric_measure::samples::nearest_rank;
+use fabric_measure::{Metric, MetricKey};
+use fabric_records::Engine;
+use serde::{Deserialize, Serialize};
+
+use super::Measured;
+use crate::Error;
+
+/// The share of the figures that each kind of row is to hold. The others are as often too high as too low.
+const IN_HALLS: f64 = 0.95;
+const IN_ANY_RUN: f64 = 0.999;
+
+/// The values of [`Width::weight_of_spread`] that are tried.
+const WEIGHTS_OF_SPREAD: [f64; 6] = [0.0, 0.125, 0.25, 0.5, 1.0, 2.0];
+
+/// A row needs figures from at least so many scenarios.
+const MIN_SCENARIOS: usize = 20;
+
+/// One estimate beside the packet runs of its scenario.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Observation {
+    /// The number of its scenario.
+    pub scenario: u64,
+    /// Which figure it is.
+    pub key: MetricKey,
+    /// The engine that it rests on.
+    pub basis: Engine,
+    /// See [`fabric_records::Estimation::scheme`].
+    pub scheme: String,
+    /// How many hosts the fabric has.
+    pub hosts: u32,
+    /// What the run has shown about its error.
+    pub evidence: Evidence,
+    /// Whether a gap has widened its interval.
+    pub has_gap: bool,
+    /// The figure in each packet run, in ascending order.
+    pub packets: Vec<f64>,
+}
+
+impl Observation {
+    /// Returns one for each figure of the `estimates` that has a width. A figure of the whole run that repeats one of a load
+    /// is left out.
+    pub(super) fn all(scenario: u64, packets: &[Measured], estimates: &[Measured]) -> Vec<Self> {
+        let of_runs = estimates.iter().flat_map(|run| run.sources.iter().map(move |it| (run, it)));
+        let all = of_runs.filter(|(_, (key, source))| key.load == source.load).filter_map(
+            |(run, (key, source))| {
+                let packets = Vec::from_iter(Measured::sorted(key, packets)?.iter().map(|it| it.0));
+                let Some(estimation) = &run.estimation else { return None };
+                Some(Self {
+                    scenario,
+                    key: key.clone(),
+                    basis: source.basis,
+                    scheme: estimation.scheme.clone(),
+                    hosts: estimation.hosts,
+                    evidence: source.evidence?,
+                    has_gap: source.unbounded.is_some(),
+                    packets: Some(packets).filter(|all| all.iter().all(|it| it.is_finite()))?,
+                })
+            },
+        );
+        all.collect()
+    }
+
+    fn errors(&self) -> impl Iterator<Item = f64> {
+        self.packets.iter().map(|&it| self.evidence.error(it))
+    }
+}
+
+/// Returns the observations in a `file`. If there is none, it makes them with `observe` and keeps them there.
+pub fn kept(
+    file: Option<&Path>,
+    observe: impl FnOnce() -> Result<Vec<Observation>, Error>,
+) -> Result<Vec<Observation>, Error> {
+    let Some(file) = file else { return observe() };
+    if file.exists() {
+        let bytes = std::fs::read(file).map_err(|error| Error::about(file, error))?;
+        return serde_json::from_slice(&bytes).map_err(|error| Error::about(file, error));
+    }
+    let not_written = |error| Error::Write(file.to_owned(), error);
+    file.parent().map_or(Ok(()), fabric_durable::create_dir_all).map_err(not_written)?;
+    let all = observe()?;
+    fabric_durable::write(file, &serde_json::to_vec(&all).expect("they are plain data"))
+        .map_err(not_written)?;
+    Ok(all)
+}
+
+/// Returns the table of widths as CSV, given what was observed in `halls` and in `small` scenarios.
+pub fn table(halls: &[Observation], small: &[Observation]) -> String {
+    // What a gap allows for needs no width. Gaps seldom bite in a hall, and an error beyond a factor of two shows when one has.
+    let is_of_model = |it: &&Observation| !it.has_gap || it.errors().all(|it| it.abs() < 2f64.ln());
+    let of_halls = halls.iter().filter(is_of_model).filter(|it| it.evidence.busy_ns > 0.0);
+    let of_any_run = halls.iter().chain(small).filter(|it| !it.has_gap);
+    let mut writer = csv::Writer::from_writer(Vec::new());
+    let rows = by_row(of_halls).filter_map(|it| row_of_halls(&it));
+    for row in rows.chain(by_row(of_any_run).filter_map(|it| row_of_any_run(&it))) {
+        writer.serialize(row).expect("a row is plain data");
+    }
+    String::from_utf8(writer.into_inner().expect("memory can grow")).expect("it is text")
+}
+
+fn by_row<'a>(
+    all: impl Iterator<Item = &'a Observation>,
+) -> impl Iterator<Item = Vec<&'a Observation>> {
+    let mut rows = BTreeMap::<(Engine, Metric), Vec<_>>::new();
+    for it in all {
+        rows.entry((it.basis, it.key.metric)).or_default().push(it);
+    }
+    let scenarios = |row: &[&Observation]| {
+        BTreeSet::from_iter(row.iter().map(|it| (it.scenario, &it.scheme))).len()
+    };
+    rows.into_values().filter(move |row| scenarios(row) >= MIN_SCENARIOS)
+}
+
+fn row_of_halls(all: &[&Observation]) -> Option<Width> {
+    let schemes = BTreeSet::from_iter(all.iter().map(|it| it.scheme.as_str()));
+    Some(Width {
+        schemes: Vec::from_iter(schemes).join(" "),
+        least_hosts: all.iter().map(|it| it.hosts).min()?,
+        least_busy_ns: all.iter().map(|it| it.evidence.busy_ns).reduce(f64::min)?.floor(),
+        ..row(all, IN_HALLS, quantile)?
+    })
+}
+
+fn row_of_any_run(all: &[&Observation]) -> Option<Width> {
+    row(all, IN_ANY_RUN, extended_quantile)
+}
+
+/// Returns the row with the best score among those of each weight of the spread. `reach` gives the error that only a certain
+/// share of some sorted errors exceed.
+fn row(all: &[&Observation], confidence: f64, reach: fn(&[f64], f64) -> f64) -> Option<Width> {
+    let errors = all.iter().flat_map(|it| it.errors().map(|error| (it.evidence, error)));
+    let errors = Vec::from_iter(errors.filter(|it| it.1.is_finite()));
+    let mean = errors.iter().map(|it| it.1.abs()).sum::<f64>() / errors.len() as f64;
+    let (first, share_beyond) = (all.first()?, (1.0 - confidence) / 2.0);
+    let rows = WEIGHTS_OF_SPREAD.into_iter().map(|weight_of_spread| {
+        let mut row = Width {
+            engine: first.basis,
+            metric: first.key.metric,
+            schemes: String::new(),
+            least_hosts: 0,
+            least_busy_ns: 0.0,
+            figures: all.len(),
+            confidence,
+            usual: rounded_up(mean.max(f64::MIN_POSITIVE)),
+            weight_of_spread,
+            below: 0.0,
+            above: 0.0,
+        };
+        [row.below, row.above] = [-1.0, 1.0].map(|side| {
+            let mut scaled =
+                Vec::from_iter(errors.iter().map(|&(it, error)| side * error / row.scale(it)));
+            scaled.sort_by(f64::total_cmp);
+            rounded_up(reach(&scaled, share_beyond).max(0.0))
+        });
+        // The interval score of Gneiting and Raftery: the width, and a penalty for each miss.
+        let score = |&(evidence, error): &(Evidence, f64)| {
+            let [low, high] = [-row.below, row.above].map(|it| it * row.scale(evidence));
+            high - low + (error - error.clamp(low, high)).abs() / share_beyond
+        };
+        (errors.iter().map(score).sum::<f64>(), row)
+    });
+    rows.min_by(|a, b| a.0.total_cmp(&b.0)).map(|it| it.1)
+}
+
+fn quantile(sorted: &[f64], share_beyond: f64) -> f64 {
+    sorted[nearest_rank(100.0 * (1.0 - share_beyond), sorted.len()) - 1]
+}
+
+/// The tail is taken to be exponential, with the slope that it has over the largest hundredth of the errors. The result is
+/// no less than the plain quantile.
+fn extended_quantile(sorted: &[f64], share_beyond: f64) -> f64 {
+    const TAIL: f64 = 0.01;
+    let threshold = quantile(sorted, TAIL);
+    let largest = &sorted[sorted.partition_point(|&it| it <= threshold)..];
+    let mean_excess =
+        largest.iter().map(|it| it - threshold).sum::<f64>() / largest.len().max(1) as f64;
+    (threshold + mean_excess * (TAIL / share_beyond).ln()).max(quantile(sorted, share_beyond))
+}
+
+fn rounded_up(figure: f64) -> f64 {
+    (figure * 1e3).ceil() / 1e3
+}
+
+#[cfg(test)]
+mod tests {
+    use fabric_measure::Figure;
+
+    use super::*;
+
+    /// Returns the figures of so many scenarios, whose errors are the quantiles of a Laplace distribution of this `size`.
+    fn observed(count: u64, size: f64) -> Vec<Observation> {
+        let observation = |scenario: u64| {
+            let error = -size * ((scenario / 2 * 2 + 1) as f64 / count as f64).ln();
+            Observation {
+                scenario,
+                key: Metric::ReadP99.into(),
+                basis: Engine::Sampled,
+                scheme: "hpcc".to_owned(),
+                hosts: 128 + scenario as u32,
+                evidence: Evidence {
+                    core: [Figure(1.0); 2],
+                    network_share: 1.0,
+                    spread: 0.0,
+                    busy_ns: 1e6,
+                },
+                has_gap: false,
+                packets: vec![if scenario.is_multiple_of(2) { error } else { -error }.exp()],
+            }
+        };
+        (0..count).map(observation).collect()
+    }
+
+    #[test]
+    fn the_rows_reach_the_quantiles_of_known_errors() {
+        let table = table(&observed(1000, 0.05), &[]);
+        let rows = csv::Reader::from_reader(table.as_bytes()).into_deserialize();
+        let [halls, any]: [Width; 2] =
+            rows.collect::<Result<Vec<_>, _>>().unwrap().try_into().unwrap();
+        assert_eq!(
+            (halls.schemes.as_str(), halls.least_hosts, any.is_for_any_run()),
+            ("hpcc", 128, true)
+        );
+        for row in [halls, any] {
+            let exact = -0.05 * (1.0 - row.confidence).ln();
+            assert!(
+                [row.below, row.above].iter().all(|it| (it * row.usual / exact - 1.0).abs() < 0.1),
+                "{row:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_few_scenarios_give_no_row() {
+        assert_eq!(table(&observed(10, 0.05), &[]), "");
+    }
+}
