@@ -74,10 +74,11 @@ impl<'a> Subject<'a> {
     }
 
     /// Returns the core of a `figure`, for which windows have already left open all that is between these `ends`.
-    /// Its luck is left out if its width was measured on halls, whose errors include that.
+    /// It `has_luck` unless its width was measured on halls, whose errors include theirs.
     pub fn core(self, figure: f64, ends: [f64; 2], has_luck: bool) -> [f64; 2] {
-        let luck =
-            [self.at_any_time(figure), self.with_skew(figure)].map(|it| it.filter(|_| has_luck));
+        // What a few windows have corrected may have been their own luck.
+        let luck = [Some([self.fluid; 2]), self.at_any_time(figure), self.with_skew(figure)];
+        let luck = luck.map(|it| it.filter(|_| has_luck));
         let others = [self.with_waits(figure), self.on_any_critical_path()];
         let all = others.into_iter().chain(luck).flatten();
         let [low, high] = all.fold(ends, |[low, high], it| [low.min(it[0]), high.max(it[1])]);
@@ -140,9 +141,8 @@ impl<'a> Subject<'a> {
     }
 }
 
-/// Returns the factor by which the fluid model may be off in the time of a large transfer, as in a hall's collective.
+/// Returns the factor by which the fluid model may be off in the time of a large transfer, in any run.
 pub fn fluid_error_of_transfers() -> f64 {
-    let mut rows =
-        Width::all().filter(|it| (it.engine, it.metric) == (Engine::Fluid, Metric::CollectiveTime));
-    rows.next().map_or(f64::INFINITY, |it| libm::exp(it.usual * it.below.max(it.above)))
+    let width = Width::of((Engine::Fluid, Metric::CollectiveTime), 0.0, None);
+    width.map_or(f64::INFINITY, |it| libm::exp(it.usual * it.above))
 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Figure, Metric};
 
+/// An engine's rows of halls come before its rows for any run.
 static WIDTHS: LazyLock<Vec<Width>> = LazyLock::new(|| {
     let rows = csv::Reader::from_reader(&include_bytes!("widths.csv")[..]).into_deserialize();
     rows.collect::<Result<_, _>>().expect("the table is generated, and a test reads it")
@@ -75,11 +76,6 @@ impl Evidence {
 }
 
 impl Width {
-    /// Returns the table. The rows of halls come before those for any run.
-    pub fn all() -> impl Iterator<Item = &'static Self> {
-        WIDTHS.iter()
-    }
-
     /// Returns the first row that is for such a figure. Those of the fluid engine stand in for any that were not measured.
     pub(super) fn of(
         (engine, metric): (Engine, Metric),
@@ -92,7 +88,7 @@ impl Width {
             };
             row.is_for_any_run() || (busy_ns >= row.least_busy_ns && run.is_some_and(is_like))
         };
-        let rows = || Self::all().filter(|row| row.metric == metric && is_for_run(row));
+        let rows = || WIDTHS.iter().filter(|row| row.metric == metric && is_for_run(row));
         [engine, Engine::Fluid].into_iter().find_map(|it| rows().find(|row| row.engine == it))
     }
 

@@ -6,7 +6,8 @@
 //! - All scenarios together give rows for any run. A wrong mark must be far rarer there than one in as many scenarios as
 //!   we can run, so the tail of the errors is extended to [`IN_ANY_RUN`].
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::f64::consts::LN_2;
 use std::path::Path;
 
 use fabric_measure::estimates::{Evidence, Width};
@@ -24,6 +25,25 @@ const IN_ANY_RUN: f64 = 0.999;
 
 /// The values of [`Width::weight_of_spread`] that are tried.
 const WEIGHTS_OF_SPREAD: [f64; 6] = [0.0, 0.125, 0.25, 0.5, 1.0, 2.0];
+
+/// The metrics that have a width. Those of one kind share their row for any run, so that it rests on more figures.
+const KINDS: [&[Metric]; 5] = {
+    use Metric::*;
+    [
+        &[
+            IterationTime,
+            ExposedCommunication,
+            CriticalCollectiveTime,
+            CollectiveTime,
+            BusBandwidth,
+            Throughput,
+        ],
+        &[IterationP99, BusBandwidthMin, LastDelivery],
+        &[ReadP50, ReadP99, ReadMax, WriteP50, WriteP99, WriteMax],
+        &[SlowdownP50, SlowdownP99],
+        &[PeakQueue, PeakBuffer, LongestPause],
+    ]
+};
 
 /// A row needs figures from at least so many scenarios.
 const MIN_SCENARIOS: usize = 20;
@@ -99,48 +119,63 @@ pub fn kept(
 /// Returns the table of widths as CSV, given what was observed in `halls` and in `small` scenarios.
 pub fn table(halls: &[Observation], small: &[Observation]) -> String {
     // What a gap allows for needs no width. Gaps seldom bite in a hall, and an error beyond a factor of two shows when one has.
-    let is_of_model = |it: &&Observation| !it.has_gap || it.errors().all(|it| it.abs() < 2f64.ln());
+    let is_of_model = |it: &&Observation| !it.has_gap || it.errors().all(|it| it.abs() < LN_2);
     let of_halls = halls.iter().filter(is_of_model).filter(|it| it.evidence.busy_ns > 0.0);
     let of_any_run = halls.iter().chain(small).filter(|it| !it.has_gap);
-    let mut writer = csv::Writer::from_writer(Vec::new());
-    let rows = by_row(of_halls).filter_map(|it| row_of_halls(&it));
-    for row in rows.chain(by_row(of_any_run).filter_map(|it| row_of_any_run(&it))) {
-        writer.serialize(row).expect("a row is plain data");
+    let mut rows = Vec::new();
+    for engine in [Engine::Sampled, Engine::Fluid] {
+        for metric in KINDS.concat() {
+            rows.extend(row_of_halls(&chosen(of_halls.clone(), engine, &[metric])));
+        }
+        for kind in KINDS {
+            let row = row_of_any_run(&chosen(of_any_run.clone(), engine, kind));
+            rows.extend(kind.iter().filter_map(|&metric| Some(Width { metric, ..row.clone()? })));
+        }
     }
+    let mut writer = csv::Writer::from_writer(Vec::new());
+    rows.iter().for_each(|row| writer.serialize(row).expect("a row is plain data"));
     String::from_utf8(writer.into_inner().expect("memory can grow")).expect("it is text")
 }
 
-fn by_row<'a>(
+/// Returns those of `all` that rest on an `engine` and have one of the `metrics`, unless they are too few.
+fn chosen<'a>(
     all: impl Iterator<Item = &'a Observation>,
-) -> impl Iterator<Item = Vec<&'a Observation>> {
-    let mut rows = BTreeMap::<(Engine, Metric), Vec<_>>::new();
-    for it in all {
-        rows.entry((it.basis, it.key.metric)).or_default().push(it);
-    }
-    let scenarios = |row: &[&Observation]| {
-        BTreeSet::from_iter(row.iter().map(|it| (it.scenario, &it.scheme))).len()
-    };
-    rows.into_values().filter(move |row| scenarios(row) >= MIN_SCENARIOS)
+    engine: Engine,
+    metrics: &[Metric],
+) -> Vec<&'a Observation> {
+    let all =
+        Vec::from_iter(all.filter(|it| it.basis == engine && metrics.contains(&it.key.metric)));
+    let scenarios = BTreeSet::from_iter(all.iter().map(|it| (it.scenario, &it.scheme)));
+    if scenarios.len() >= MIN_SCENARIOS { all } else { Vec::new() }
 }
 
 fn row_of_halls(all: &[&Observation]) -> Option<Width> {
     let schemes = BTreeSet::from_iter(all.iter().map(|it| it.scheme.as_str()));
+    let errors = all.iter().flat_map(|it| it.errors().map(|error| (it.evidence, error)));
     Some(Width {
         schemes: Vec::from_iter(schemes).join(" "),
         least_hosts: all.iter().map(|it| it.hosts).min()?,
         least_busy_ns: all.iter().map(|it| it.evidence.busy_ns).reduce(f64::min)?.floor(),
-        ..row(all, IN_HALLS, quantile)?
+        ..row(all, errors, IN_HALLS, quantile)?
     })
 }
 
+/// The rare errors that decide this row are too few to show a side, so each counts for both.
 fn row_of_any_run(all: &[&Observation]) -> Option<Width> {
-    row(all, IN_ANY_RUN, extended_quantile)
+    let of = |it: &&Observation| {
+        Vec::from_iter(it.errors().flat_map(|error| [(it.evidence, error), (it.evidence, -error)]))
+    };
+    row(all, all.iter().flat_map(of), IN_ANY_RUN, extended_quantile)
 }
 
 /// Returns the row with the best score among those of each weight of the spread. `reach` gives the error that only a certain
 /// share of some sorted errors exceed.
-fn row(all: &[&Observation], confidence: f64, reach: fn(&[f64], f64) -> f64) -> Option<Width> {
-    let errors = all.iter().flat_map(|it| it.errors().map(|error| (it.evidence, error)));
+fn row(
+    all: &[&Observation],
+    errors: impl Iterator<Item = (Evidence, f64)>,
+    confidence: f64,
+    reach: fn(&[f64], f64) -> f64,
+) -> Option<Width> {
     let errors = Vec::from_iter(errors.filter(|it| it.1.is_finite()));
     let mean = errors.iter().map(|it| it.1.abs()).sum::<f64>() / errors.len() as f64;
     let (first, share_beyond) = (all.first()?, (1.0 - confidence) / 2.0);
@@ -226,8 +261,8 @@ mod tests {
     fn the_rows_reach_the_quantiles_of_known_errors() {
         let table = table(&observed(1000, 0.05), &[]);
         let rows = csv::Reader::from_reader(table.as_bytes()).into_deserialize();
-        let [halls, any]: [Width; 2] =
-            rows.collect::<Result<Vec<_>, _>>().unwrap().try_into().unwrap();
+        let rows = rows.map(Result::unwrap).filter(|it: &Width| it.metric == Metric::ReadP99);
+        let [halls, any]: [Width; 2] = Vec::from_iter(rows).try_into().unwrap();
         assert_eq!(
             (halls.schemes.as_str(), halls.least_hosts, any.is_for_any_run()),
             ("hpcc", 128, true)
