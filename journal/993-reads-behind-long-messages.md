@@ -21,7 +21,7 @@ The fluid pass notes each read or write that is posted on a QP while another loa
 which is the fluid model's error for any large transfer. The operation's time moves with it, and the interval of a percentile reaches as far as such operations can take it. So one such read among many widens the maximum, and not the median.
 Both engines do this, windows do not narrow it, and no figure or digest changes. The messages of jobs are left out, because they are cut into short slices.
 
-The case now has the intervals 9 to 203 µs and 17 to 222 µs. They are right, but the mark is unsure and [the figure is still far off](../known-issues/estimates/estimates-mistime-a-read-behind-a-long-message/README.md).
+The case now has the intervals 9 to 203 µs and 17 to 222 µs. They are right, but the mark is unsure and [the figure is still far off](bugs/sampled-run-surely-passes-a-small-read-under-dctcp.md).
 
 We then tried seeds 1 to 60 of nearly the same scenario, under `hpcc-pint`, `hpcc`, `swift` and `dctcp` in turn. The rule applied to 14. The earlier build also lacked journals 966 and 975 to 978.
 
@@ -30,4 +30,4 @@ We then tried seeds 1 to 60 of nearly the same scenario, under `hpcc-pint`, `hpc
 | Fluid | 1 | 0 |
 | Sampled | 2 | 1 |
 
-The one that is gone is a read of 97 µs that the fluid model gives 11 µs, because the message ahead has just ended there. [The other](../known-issues/estimates/sampled-run-surely-passes-a-small-read-under-dctcp/README.md) has not been traced.
+The one that is gone is a read of 97 µs that the fluid model gives 11 µs, because the message ahead has just ended there. [The other](bugs/sampled-run-surely-passes-a-small-read-under-dctcp.md) has not been traced.

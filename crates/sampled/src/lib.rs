@@ -10,9 +10,9 @@
 //!    over. The `window` then has packets. A task is a pure function, so any [`WindowExecutor`] can do it.
 //! 4. Both engines have now moved the same load from the same state. `combine` compares their `progress`,
 //!    and gives each figure a correction and an interval, which go into the run's summary.
-//!    Reads and writes that are cheap enough also have a `solo`, which runs beside the pass.
+//!    Loads that are cheap enough also have a `solo`, which runs beside the pass.
 //! 5. If a requirement's interval holds its limit, steps 2 to 4 are done once more for that requirement.
-//!    Lossy drops in a window are checked from the start of the run, if that is cheap.
+//!    Lossy drops in a window, and a few reads that are still unsure, are checked from the start of the run, if that is cheap.
 //! 6. The `gaps` say what packets can do that neither the pass nor the windows rule out. A fluid run has them too.
 //!
 //! Every decision follows from counted work, so the result depends on neither the cores nor the clock.

@@ -42,9 +42,9 @@ fn each_half_of_the_corpus_has_three_finished_packet_runs_of_every_scenario() {
             Path::new(env!("CARGO_MANIFEST_DIR")).join("../../validation/halls").join(half);
         assert_eq!(Corpus::open(&folder).unwrap().missing().unwrap(), [""; 0]);
         let column = |name| column(&folder.join("exact-runs.csv"), name);
-        assert_eq!(column("finished"), ["true"; 20 * 2 * 3]);
-        for scheme in ["dcqcn", "hpcc", "sprayed", "trimmed"] {
-            assert_eq!(column("scheme").iter().filter(|it| *it == scheme).count(), 10 * 3);
+        assert_eq!(column("finished"), ["true"; (20 * 2 + 6) * 3]);
+        for (scheme, halls) in [("dcqcn", 13), ("hpcc", 11), ("sprayed", 11), ("trimmed", 11)] {
+            assert_eq!(column("scheme").iter().filter(|it| *it == scheme).count(), halls * 3);
         }
         assert!(column("digest").iter().all(|it| it.len() == 64));
         for metric in ["dense.iteration_time", "finetune.bus_bandwidth", "loader.read_p99"] {
@@ -59,9 +59,9 @@ fn each_half_of_the_corpus_has_three_finished_packet_runs_of_every_scenario() {
 #[test]
 fn a_set_that_is_drawn_loads_and_replaces_no_file() {
     let folder = tempfile::tempdir().unwrap();
-    let kept = folder.path().join("hall-41.toml");
+    let kept = folder.path().join("hall-81.toml");
     fs::write(&kept, HALL).unwrap();
-    draw(folder.path(), 3).unwrap();
+    draw(folder.path(), 5).unwrap();
     assert_eq!(fs::read_to_string(kept).unwrap(), HALL);
     assert_eq!(Corpus::open(folder.path()).unwrap().missing().unwrap().len(), 20 * 2 * 3);
 }
