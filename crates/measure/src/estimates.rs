@@ -78,7 +78,7 @@ fn before_gaps(
     sampled: Option<&Estimate>,
     source: &mut Provenance,
 ) -> ([f64; 2], Option<f64>) {
-    let Subject { metric, fluid, run, .. } = subject;
+    let Subject { fluid, run, .. } = subject;
     let figure = sampled.map_or(fluid, |it| it.figure);
     source.basis = if sampled.is_some() { Engine::Sampled } else { Engine::Fluid };
     (source.evidence, source.confidence) = (None, None);
@@ -100,7 +100,8 @@ fn before_gaps(
         },
     };
     let busy_ns = subject.busy_ns();
-    let width = Width::of((source.basis, metric), busy_ns, run.estimation.as_deref());
+    let width =
+        Width::of((source.basis, subject.metric_of_width()), busy_ns, run.estimation.as_deref());
     let has_luck = width.is_none_or(Width::is_for_any_run);
     let core = subject.core(figure, ends, has_luck).map(Figure);
     let evidence = Evidence { core, network_share: subject.network_share(), spread, busy_ns };
@@ -223,7 +224,7 @@ mod tests {
         let width = Width::of((Engine::Fluid, Metric::ReadP99), 0.0, None).unwrap();
         let [low, high] = interval(Some(Estimation::default()));
         assert!(low == 9.0 && high > 11.0);
-        assert!((high / 8.0 - (width.usual * width.above).exp()).abs() < 1e-9);
+        assert!((high / 8.0 - (width.usual * width.reach).exp()).abs() < 1e-9);
     }
 
     #[test]

@@ -50,6 +50,13 @@ impl<'a> Subject<'a> {
         self.loads().any(|it| matches!(it.kind, LoadKind::Job { .. } | LoadKind::Collective { .. }))
     }
 
+    /// Returns the metric whose width it has. An iteration of `[[training]]` has the error of its one collective.
+    pub fn metric_of_width(self) -> Metric {
+        let is_collective =
+            self.metric == Metric::IterationTime && self.sibling(Metric::CollectiveTime).is_some();
+        if is_collective { Metric::CollectiveTime } else { self.metric }
+    }
+
     /// Returns the time that an iteration of its job spends on the network.
     fn communication_ns(self) -> Option<f64> {
         use Metric::*;
@@ -144,5 +151,5 @@ impl<'a> Subject<'a> {
 /// Returns the factor by which the fluid model may be off in the time of a large transfer, in any run.
 pub fn fluid_error_of_transfers() -> f64 {
     let width = Width::of((Engine::Fluid, Metric::CollectiveTime), 0.0, None);
-    width.map_or(f64::INFINITY, |it| libm::exp(it.usual * it.above))
+    width.map_or(f64::INFINITY, |it| libm::exp(it.usual * it.reach))
 }

@@ -51,10 +51,8 @@ pub struct Width {
     pub usual: f64,
     /// How much a figure's [`Evidence::spread`] says about its error. See [`Self::scale`].
     pub weight_of_spread: f64,
-    /// How many scales an interval reaches below the core.
-    pub below: f64,
-    /// How many scales it reaches above.
-    pub above: f64,
+    /// How many scales an interval reaches beyond the core, each way.
+    pub reach: f64,
 }
 
 impl Evidence {
@@ -70,7 +68,7 @@ impl Evidence {
 
     /// Returns the interval that allows for the errors of this `width`.
     pub(super) fn ends(self, width: &Width) -> [f64; 2] {
-        let errors = [-width.below, width.above].map(|it| it * width.scale(self));
+        let errors = [-width.reach, width.reach].map(|it| it * width.scale(self));
         [0, 1].map(|end| self.core[end].0 * (1.0 + self.network_share * libm::expm1(errors[end])))
     }
 }
@@ -114,7 +112,7 @@ mod tests {
         let core = [90.0, 110.0].map(Figure);
         let evidence = Evidence { core, network_share: 0.2, spread: 0.05, busy_ns: 0.0 };
         let [low, high] = evidence.ends(width).map(|it| evidence.error(it) / width.scale(evidence));
-        assert!((low + width.below).abs() < 1e-9 && (high - width.above).abs() < 1e-9);
+        assert!((low + width.reach).abs() < 1e-9 && (high - width.reach).abs() < 1e-9);
         assert_eq!(evidence.error(100.0), 0.0);
     }
 

@@ -1,6 +1,7 @@
 //! Turns the errors of estimates into the [widths](Width) of their intervals.
 //!
-//! An error is counted in units of its figure's [scale](Width::scale), and a width is a quantile of such errors.
+//! An error is counted in units of its figure's [scale](Width::scale), and a width is a quantile of their sizes.
+//! The large errors are too few to show a side, so an interval reaches as far each way.
 //!
 //! - The halls give rows that hold [`IN_HALLS`] of their figures. Such a row is only for runs that are like those halls.
 //! - All scenarios together give rows for any run. A wrong mark must be far rarer there than one in as many scenarios as
@@ -19,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use super::Measured;
 use crate::Error;
 
-/// The share of the figures that each kind of row is to hold. The others are as often too high as too low.
+/// The share of the figures that each kind of row is to hold.
 const IN_HALLS: f64 = 0.95;
 const IN_ANY_RUN: f64 = 0.999;
 
@@ -42,6 +43,25 @@ const KINDS: [&[Metric]; 5] = {
         &[ReadP50, ReadP99, ReadMax, WriteP50, WriteP99, WriteMax],
         &[SlowdownP50, SlowdownP99],
         &[PeakQueue, PeakBuffer, LongestPause],
+    ]
+};
+
+/// The metrics that get a row of halls. The errors of the others depend too much on the kind of load for so narrow a row.
+const OF_HALLS: &[Metric] = {
+    use Metric::*;
+    &[
+        IterationTime,
+        IterationP99,
+        ExposedCommunication,
+        CollectiveTime,
+        BusBandwidth,
+        BusBandwidthMin,
+        ReadP50,
+        ReadP99,
+        ReadMax,
+        WriteP50,
+        WriteP99,
+        WriteMax,
     ]
 };
 
@@ -70,14 +90,17 @@ pub struct Observation {
 }
 
 impl Observation {
-    /// Returns one for each figure of the `estimates` that has a width. A figure of the whole run that repeats one of a load
-    /// is left out.
+    /// Returns one for each figure of the `estimates` that has a width. One that repeats another is left out: that of
+    /// the whole run beside that of its load, and the iteration of `[[training]]` beside its collective.
     pub(super) fn all(scenario: u64, packets: &[Measured], estimates: &[Measured]) -> Vec<Self> {
         let of_runs = estimates.iter().flat_map(|run| run.sources.iter().map(move |it| (run, it)));
         let all = of_runs.filter(|(_, (key, source))| key.load == source.load).filter_map(
             |(run, (key, source))| {
                 let packets = Vec::from_iter(Measured::sorted(key, packets)?.iter().map(|it| it.0));
-                let Some(estimation) = &run.estimation else { return None };
+                let collective = MetricKey { metric: Metric::CollectiveTime, ..key.clone() };
+                let repeats =
+                    key.metric == Metric::IterationTime && run.figures.contains_key(&collective);
+                let estimation = run.estimation.as_ref().filter(|_| !repeats)?;
                 Some(Self {
                     scenario,
                     key: key.clone(),
@@ -124,11 +147,11 @@ pub fn table(halls: &[Observation], small: &[Observation]) -> String {
     let of_any_run = halls.iter().chain(small).filter(|it| !it.has_gap);
     let mut rows = Vec::new();
     for engine in [Engine::Sampled, Engine::Fluid] {
-        for metric in KINDS.concat() {
+        for &metric in OF_HALLS {
             rows.extend(row_of_halls(&chosen(of_halls.clone(), engine, &[metric])));
         }
         for kind in KINDS {
-            let row = row_of_any_run(&chosen(of_any_run.clone(), engine, kind));
+            let row = row(&chosen(of_any_run.clone(), engine, kind), IN_ANY_RUN, extended_quantile);
             rows.extend(kind.iter().filter_map(|&metric| Some(Width { metric, ..row.clone()? })));
         }
     }
@@ -151,34 +174,21 @@ fn chosen<'a>(
 
 fn row_of_halls(all: &[&Observation]) -> Option<Width> {
     let schemes = BTreeSet::from_iter(all.iter().map(|it| it.scheme.as_str()));
-    let errors = all.iter().flat_map(|it| it.errors().map(|error| (it.evidence, error)));
     Some(Width {
         schemes: Vec::from_iter(schemes).join(" "),
         least_hosts: all.iter().map(|it| it.hosts).min()?,
         least_busy_ns: all.iter().map(|it| it.evidence.busy_ns).reduce(f64::min)?.floor(),
-        ..row(all, errors, IN_HALLS, quantile)?
+        ..row(all, IN_HALLS, quantile)?
     })
-}
-
-/// The rare errors that decide this row are too few to show a side, so each counts for both.
-fn row_of_any_run(all: &[&Observation]) -> Option<Width> {
-    let of = |it: &&Observation| {
-        Vec::from_iter(it.errors().flat_map(|error| [(it.evidence, error), (it.evidence, -error)]))
-    };
-    row(all, all.iter().flat_map(of), IN_ANY_RUN, extended_quantile)
 }
 
 /// Returns the row with the best score among those of each weight of the spread. `reach` gives the error that only a certain
 /// share of some sorted errors exceed.
-fn row(
-    all: &[&Observation],
-    errors: impl Iterator<Item = (Evidence, f64)>,
-    confidence: f64,
-    reach: fn(&[f64], f64) -> f64,
-) -> Option<Width> {
+fn row(all: &[&Observation], confidence: f64, reach: fn(&[f64], f64) -> f64) -> Option<Width> {
+    let errors = all.iter().flat_map(|it| it.errors().map(|error| (it.evidence, error.abs())));
     let errors = Vec::from_iter(errors.filter(|it| it.1.is_finite()));
-    let mean = errors.iter().map(|it| it.1.abs()).sum::<f64>() / errors.len() as f64;
-    let (first, share_beyond) = (all.first()?, (1.0 - confidence) / 2.0);
+    let mean = errors.iter().map(|it| it.1).sum::<f64>() / errors.len() as f64;
+    let (first, share_beyond) = (all.first()?, 1.0 - confidence);
     let rows = WEIGHTS_OF_SPREAD.into_iter().map(|weight_of_spread| {
         let mut row = Width {
             engine: first.basis,
@@ -190,19 +200,15 @@ fn row(
             confidence,
             usual: rounded_up(mean.max(f64::MIN_POSITIVE)),
             weight_of_spread,
-            below: 0.0,
-            above: 0.0,
+            reach: 0.0,
         };
-        [row.below, row.above] = [-1.0, 1.0].map(|side| {
-            let mut scaled =
-                Vec::from_iter(errors.iter().map(|&(it, error)| side * error / row.scale(it)));
-            scaled.sort_by(f64::total_cmp);
-            rounded_up(reach(&scaled, share_beyond).max(0.0))
-        });
+        let mut scaled = Vec::from_iter(errors.iter().map(|&(it, error)| error / row.scale(it)));
+        scaled.sort_by(f64::total_cmp);
+        row.reach = rounded_up(reach(&scaled, share_beyond));
         // The interval score of Gneiting and Raftery: the width, and a penalty for each miss.
         let score = |&(evidence, error): &(Evidence, f64)| {
-            let [low, high] = [-row.below, row.above].map(|it| it * row.scale(evidence));
-            high - low + (error - error.clamp(low, high)).abs() / share_beyond
+            let width = row.reach * row.scale(evidence);
+            width + (error - width).max(0.0) / share_beyond
         };
         (errors.iter().map(score).sum::<f64>(), row)
     });
@@ -213,10 +219,10 @@ fn quantile(sorted: &[f64], share_beyond: f64) -> f64 {
     sorted[nearest_rank(100.0 * (1.0 - share_beyond), sorted.len()) - 1]
 }
 
-/// The tail is taken to be exponential, with the slope that it has over the largest hundredth of the errors. The result is
+/// The tail is taken to be exponential, with the slope that it has over the largest fiftieth of the errors. The result is
 /// no less than the plain quantile.
 fn extended_quantile(sorted: &[f64], share_beyond: f64) -> f64 {
-    const TAIL: f64 = 0.01;
+    const TAIL: f64 = 0.02;
     let threshold = quantile(sorted, TAIL);
     let largest = &sorted[sorted.partition_point(|&it| it <= threshold)..];
     let mean_excess =
@@ -269,10 +275,7 @@ mod tests {
         );
         for row in [halls, any] {
             let exact = -0.05 * (1.0 - row.confidence).ln();
-            assert!(
-                [row.below, row.above].iter().all(|it| (it * row.usual / exact - 1.0).abs() < 0.1),
-                "{row:?}"
-            );
+            assert!((row.reach * row.usual / exact - 1.0).abs() < 0.1, "{row:?}");
         }
     }
 
