@@ -204,6 +204,7 @@ impl Simulation<'_> {
             metrics,
             sources,
             may_pause: found.iter().any(|gap| gap.effects.contains(&Effect::Pauses)),
+            can_look_back,
         };
         let usual_budget = budget.asked.min(budget.default) * survey.transmissions();
         let mut windows = early.windows.clone();

@@ -117,6 +117,11 @@ impl Survey {
         }
     }
 
+    /// Returns whether it is known that no message with this `tag` has crossed the network.
+    pub fn is_off_network(&self, tag: u32) -> bool {
+        tag < MAX_TAGS && self.busy_times.get(tag as usize).is_none_or(|it| it.times.is_empty())
+    }
+
     /// Returns the transmissions of data packets in the whole run. Budgets and coverage are counted in these.
     pub fn transmissions(&self) -> f64 {
         self.slots.last().map_or(0, |it| it.earlier + it.signals.transmissions) as f64

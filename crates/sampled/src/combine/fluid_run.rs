@@ -21,6 +21,8 @@ pub(crate) struct FluidRun<'a> {
     pub sources: &'a Provenances,
     /// Whether pauses cannot be ruled out.
     pub may_pause: bool,
+    /// Whether windows are chosen for the worst cases of this pass, after it has ended.
+    pub can_look_back: bool,
 }
 
 impl FluidRun<'_> {

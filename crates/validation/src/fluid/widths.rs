@@ -66,7 +66,7 @@ const OF_HALLS: &[Metric] = {
 };
 
 /// A row needs figures from at least so many scenarios.
-const MIN_SCENARIOS: usize = 20;
+const MIN_SCENARIOS: usize = 15;
 
 /// One estimate beside the packet runs of its scenario.
 #[derive(Clone, Serialize, Deserialize)]
@@ -145,9 +145,15 @@ pub fn table(halls: &[Observation], small: &[Observation]) -> String {
     let is_of_model = |it: &&Observation| !it.has_gap || it.errors().all(|it| it.abs() < LN_2);
     let of_halls = halls.iter().filter(is_of_model).filter(|it| it.evidence.busy_ns > 0.0);
     let of_any_run = halls.iter().chain(small).filter(|it| !it.has_gap);
+    let schemes = BTreeSet::from_iter(halls.iter().map(|it| it.scheme.as_str()));
     let mut rows = Vec::new();
     for engine in [Engine::Sampled, Engine::Fluid] {
         for &metric in OF_HALLS {
+            // A scheme with enough halls gets a row of its own, which comes first.
+            for &scheme in &schemes {
+                let own = of_halls.clone().filter(|it| it.scheme == scheme);
+                rows.extend(row_of_halls(&chosen(own, engine, &[metric])));
+            }
             rows.extend(row_of_halls(&chosen(of_halls.clone(), engine, &[metric])));
         }
         for kind in KINDS {
@@ -155,6 +161,7 @@ pub fn table(halls: &[Observation], small: &[Observation]) -> String {
             rows.extend(kind.iter().filter_map(|&metric| Some(Width { metric, ..row.clone()? })));
         }
     }
+    rows.dedup();
     let mut writer = csv::Writer::from_writer(Vec::new());
     rows.iter().for_each(|row| writer.serialize(row).expect("a row is plain data"));
     String::from_utf8(writer.into_inner().expect("memory can grow")).expect("it is text")
