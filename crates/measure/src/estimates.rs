@@ -82,8 +82,8 @@ fn before_gaps(
     let figure = sampled.map_or(fluid, |it| it.figure);
     source.basis = if sampled.is_some() { Engine::Sampled } else { Engine::Fluid };
     (source.evidence, source.confidence) = (None, None);
-    let (ends, spread) = match sampled {
-        Some(Estimate { doubt: Some(doubt), .. }) => (doubt.core, doubt.spread),
+    let (ends, spread, is_tested) = match sampled {
+        Some(Estimate { doubt: Some(doubt), .. }) => (doubt.core, doubt.spread, doubt.is_tested),
         // A window that held the whole run has had the luck of a packet run.
         Some(it) if it.high == Some(it.low) => return ([it.low; 2], None),
         Some(it) => {
@@ -96,7 +96,7 @@ fn before_gaps(
         }
         None => match without_width(subject) {
             Some(ends) => return (ends, Some(figure)),
-            None => (fluid_core(subject), 0.0),
+            None => (fluid_core(subject), 0.0, false),
         },
     };
     let busy_ns = subject.busy_ns();
@@ -104,7 +104,8 @@ fn before_gaps(
         Width::of((source.basis, subject.metric_of_width()), busy_ns, run.estimation.as_deref());
     let has_luck = width.is_none_or(Width::is_for_any_run);
     let core = subject.core(figure, ends, has_luck).map(Figure);
-    let evidence = Evidence { core, network_share: subject.network_share(), spread, busy_ns };
+    let evidence =
+        Evidence { core, network_share: subject.network_share(), spread, is_tested, busy_ns };
     (source.evidence, source.confidence) = (Some(evidence), width.map(|it| it.confidence));
     (width.map_or([0.0, f64::INFINITY], |it| evidence.ends(it)), has_luck.then_some(figure))
 }

@@ -96,4 +96,6 @@ pub struct Doubt {
     pub core: [f64; 2],
     /// How far those measurements disagree with each other and with the fluid model, as a logarithm.
     pub spread: f64,
+    /// Whether packets have had what decides the figure, such as a whole read that is as slow.
+    pub is_tested: bool,
 }

@@ -26,6 +26,8 @@ pub struct Evidence {
     pub network_share: f64,
     /// How far the run's own measurements of the figure disagree, as a logarithm. It is 0 in a fluid run.
     pub spread: f64,
+    /// See [`fabric_records::Doubt::is_tested`]. If not, only a row of halls can be narrower than the fluid model's.
+    pub is_tested: bool,
     /// For how long the network was busy with what the figure measures. Luck evens out over a long time.
     pub busy_ns: f64,
 }
@@ -110,7 +112,8 @@ mod tests {
     fn the_ends_of_an_interval_are_as_many_scales_from_the_core_as_its_width_says() {
         let width = Width::of((Engine::Sampled, Metric::IterationTime), 0.0, None).unwrap();
         let core = [90.0, 110.0].map(Figure);
-        let evidence = Evidence { core, network_share: 0.2, spread: 0.05, busy_ns: 0.0 };
+        let evidence =
+            Evidence { core, network_share: 0.2, spread: 0.05, is_tested: true, busy_ns: 0.0 };
         let [low, high] = evidence.ends(width).map(|it| evidence.error(it) / width.scale(evidence));
         assert!((low + width.reach).abs() < 1e-9 && (high - width.reach).abs() < 1e-9);
         assert_eq!(evidence.error(100.0), 0.0);
