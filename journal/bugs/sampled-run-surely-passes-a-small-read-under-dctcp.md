@@ -16,7 +16,7 @@ An earlier rule had allowed for it only beside a job, only by the worst slowdown
 
 ## Fix
 
-- Beside any other load, the interval of under 100 reads or writes reaches from their time on an empty fabric to the worst slowdown and the deepest queue of the run. No window narrows that.
+- Beside any other load, the interval of under 100 reads or writes reaches each way by the deepest queue of the run, and up to its worst slowdown. No window narrows that.
 - If a limit lies in that interval, a window runs from the start of the run until those operations have ended, provided that the default budget pays for it. It inherits nothing, so their figures are exact.
 
 Both cases now get the figure and the mark of packets: 26.6 µs and 75.2 µs. They are so short that this window holds all their traffic. In a run that is too large for it, the mark stays unsure.

@@ -100,8 +100,11 @@ fn before_gaps(
         },
     };
     let busy_ns = subject.busy_ns();
-    let width =
-        Width::of((source.basis, subject.metric_of_width()), busy_ns, run.estimation.as_deref());
+    let of =
+        |engine| Width::of((engine, subject.metric_of_width()), busy_ns, run.estimation.as_deref());
+    let width = of(source.basis)
+        .filter(|it| is_tested || !it.is_for_any_run())
+        .or_else(|| of(Engine::Fluid));
     let has_luck = width.is_none_or(Width::is_for_any_run);
     let core = subject.core(figure, ends, has_luck).map(Figure);
     let evidence =

@@ -66,11 +66,15 @@ impl Deliveries {
         }
     }
 
-    /// Ends the `span` of a `part` at its latest delivery, if it is a read or a write.
+    /// Ends the `span` of a `part` at its latest delivery, if it is a read or a write. Its ends are then whole nanoseconds, as
+    /// in a run's tables.
     pub fn cut(&self, part: Part, span: Span) -> Span {
         let until =
             self.0.get(&part.kind).map_or(span.until, |&it| it.clamp(span.from, span.until));
-        Span { until, ..span }
+        match part.kind {
+            PartKind::Operation { .. } => Span::of_nanos(span.from.as_nanos(), until.as_nanos()),
+            _ => span,
+        }
     }
 }
 

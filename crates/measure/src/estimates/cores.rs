@@ -105,15 +105,18 @@ impl<'a> Subject<'a> {
     }
 
     /// Other loads have their queues and their phases at other times with packets, and a window inherits the fluid model's
-    /// timing of them. So a few reads or writes can meet no congestion, or the worst of the run: its deepest queue, and the
+    /// timing of them. So a few reads or writes can miss the deepest queue of the run or meet it, and can have the
     /// slowdown of its slowest load.
     fn at_any_time(self, figure: f64) -> Option<[f64; 2]> {
         let tag = self.tag.filter(|tag| rests_on_few_operations(self.metric, tag, self.run))?;
         self.run.loads.iter().find(|it| it.tag != tag)?;
         let (worst, own) = (self.all.get(Metric::SlowdownP99)?, self.sibling(Metric::SlowdownP99)?);
         let queue_ns = self.run.estimation.as_ref()?.longest_queueing_ns as f64;
-        Some([figure / own, (self.fluid * worst / own).max(figure + queue_ns)])
-            .filter(|_| own.is_finite())
+        Some([
+            (figure / own).max(figure - queue_ns),
+            (self.fluid * worst / own).max(figure + queue_ns),
+        ])
+        .filter(|_| own.is_finite())
     }
 
     /// A read or a write that waits on its QP behind a long message inherits the whole error of that message.

@@ -138,7 +138,7 @@ impl<'a> FabricEvidence<'a> {
     fn peak(&self, key: &MetricKey, fluid: f64, in_windows: f64) -> Range {
         let seen = self.most(key);
         let range = Range::about(seen + (fluid - in_windows).max(0.0), 0.0);
-        range.including(seen).including(fluid)
+        range.including(seen).including(fluid).untested()
     }
 
     /// The packets' count is scaled by the share of the `fluid` count that was `in_windows`.
@@ -239,7 +239,7 @@ impl<'a> FabricEvidence<'a> {
         let longest = self.run.metrics.get(Metric::LongestPause).unwrap_or_default();
         let of_one_pause = worst.map_or(0.0, |it| longest / it.length().as_nanos().max(1) as f64);
         let low = low.min(figure - of_one_pause).max(0.0);
-        let range = Range { figure, low, high: high.min(1.0), spread: None };
+        let range = Range { low, high: high.min(1.0), ..Range::exactly(figure) };
         // Senders that recover together can cause pauses that the fluid model lacks, and no window then goes there.
         let is_untested = worst.is_none() && self.run.may_pause && self.run.has_lasting_rate_cuts();
         // Parts of the worst operation set no upper end for the share of the whole, and a lower one only if they had pauses.

@@ -77,6 +77,17 @@ impl FluidRun<'_> {
         self.experiment.fabric.needs.cnp_interval.is_some() && !self.records.backoffs.is_empty()
     }
 
+    /// Returns whether senders keep the rates that their ACKs have left them with, until they next send.
+    pub fn keeps_rates_while_idle(&self) -> bool {
+        self.experiment.fabric.needs.depends_on_prompt_acks()
+    }
+
+    /// Returns the metric and the time of the slowest read or write with this `tag`, if it has any.
+    pub fn slowest_operation(&self, tag: &str) -> Option<(Metric, f64)> {
+        let time = |metric| Some((metric, self.metrics.get(MetricKey::of_load(tag, metric))?));
+        time(Metric::ReadMax).or_else(|| time(Metric::WriteMax))
+    }
+
     /// Returns whether the messages with this `tag` can decide the figure with this `key`.
     pub fn can_decide(&self, key: &MetricKey, tag: &str) -> bool {
         let Some(load) = self.tag_of(key) else { return true };

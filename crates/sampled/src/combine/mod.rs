@@ -64,8 +64,8 @@ pub(crate) fn combine(
     });
     let ranges = BTreeMap::from_iter(finished.filter_map(of_key));
     let estimates = ranges.iter().filter_map(|(key, &own)| {
-        let Range { figure, low, high, spread } = worst_of_loads(key, own, &ranges);
-        let doubt = spread.map(|spread| Doubt { core: [low, high], spread });
+        let Range { figure, low, high, spread, is_tested } = worst_of_loads(key, own, &ranges);
+        let doubt = spread.map(|spread| Doubt { core: [low, high], spread, is_tested });
         let (fluid, high) = (run.metrics.get(key)?, high.is_finite().then_some(high));
         Some((key.to_string(), Estimate { fluid, figure, low, high, doubt }))
     });
@@ -149,6 +149,13 @@ fn estimate(
             // The checkpoint of a job is far longer than a window, and its pace in one says little of its end.
             return tails::estimate((tag, key.metric), fluid, run, samples, solos);
         }
+        LastDelivery if run.slowest_operation(tag).is_some() => {
+            let (slowest, time) = run.slowest_operation(tag)?;
+            // Timeouts are added below.
+            let Range { low, spread, .. } =
+                tails::estimate((tag, slowest), time, run, samples, solos)?;
+            Range::about(fluid + low - time, spread.unwrap_or_default()).untested()
+        }
         IterationTime | IterationP99 | LastDelivery => {
             let own = stretch_of(tag)?;
             let metric = if key.metric == LastDelivery { LastDelivery } else { IterationTime };
@@ -159,12 +166,18 @@ fn estimate(
                 spreads += time * stretch.unwrap_or(own).spread?;
                 times += time;
             }
-            Range::about(fluid + delay, spreads / times)
+            // Windows measure only the mean pace, which does not test the slowest iteration or the last message.
+            Range {
+                is_tested: key.metric == IterationTime,
+                ..Range::about(fluid + delay, spreads / times)
+            }
         }
         CollectiveTime | ExposedCommunication | CriticalCollectiveTime => {
             stretch_of(tag)?.map(|it| fluid * it)
         }
-        BusBandwidth | BusBandwidthMin | Throughput => stretch_of(tag)?.map(|it| fluid / it),
+        BusBandwidth => stretch_of(tag)?.map(|it| fluid / it),
+        // These are of the worst collective or the worst group.
+        BusBandwidthMin | Throughput => stretch_of(tag)?.map(|it| fluid / it).untested(),
         _ => return None,
     };
     let mut range = stalls::add(range, (tag, key.metric), run, samples);

@@ -8,16 +8,22 @@ pub(super) struct Range {
     pub high: f64,
     /// See [`fabric_records::Doubt::spread`]. Without one, the ends are final and get no measured width.
     pub spread: Option<f64>,
+    /// See [`fabric_records::Doubt::is_tested`].
+    pub is_tested: bool,
 }
 
 impl Range {
     pub fn exactly(figure: f64) -> Self {
-        Self { figure, low: figure, high: figure, spread: None }
+        Self { figure, low: figure, high: figure, spread: None, is_tested: true }
     }
 
     /// Returns a `figure` whose interval is to have the width that was measured for this `spread`.
     pub fn about(figure: f64, spread: f64) -> Self {
         Self { spread: Some(spread), ..Self::exactly(figure) }
+    }
+
+    pub fn untested(self) -> Self {
+        Self { is_tested: false, ..self }
     }
 
     /// Applies a `function` that only rises or only falls.
@@ -33,6 +39,7 @@ impl Range {
             low: function(self.low, other.low),
             high: function(self.high, other.high),
             spread: self.spread.into_iter().chain(other.spread).reduce(f64::max),
+            is_tested: self.is_tested && other.is_tested,
         }
     }
 

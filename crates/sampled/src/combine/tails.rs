@@ -14,6 +14,7 @@ use fabric_measure::Metric;
 use fabric_measure::samples::nearest_rank;
 use fabric_model::units::Duration;
 use fabric_records::LoadKind;
+use itertools::Itertools;
 
 use super::fluid_run::FluidRun;
 use super::range::Range;
@@ -61,7 +62,7 @@ pub(super) fn estimate(
         .iter()
         .flatten()
         .find(|it| seen.contains_key(&it.part) || alone.contains_key(&it.part))?;
-    let each = loads.iter().filter_map(|all| corrected(all, percent, &seen, &alone));
+    let each = loads.iter().filter_map(|all| corrected(all, percent, [&seen, &alone], run));
     let range =
         each.max_by(|a, b| a.figure.total_cmp(&b.figure))?.map(|it| it * fluid / uncorrected);
     let of_timeouts =
@@ -116,11 +117,10 @@ fn time(operation: &Operation) -> f64 {
     operation.span.length().as_nanos().max(1) as f64
 }
 
-/// Returns the stretch of an `operation`, and the share of its time on which that rests.
-fn stretch_of(operation: &Operation, seen: &BTreeMap<Part, Seen>) -> Option<(f64, f64)> {
-    let seen = seen.get(&operation.part)?;
-    let share = (seen.fluid.busy.as_nanos() as f64 / time(operation)).min(1.0);
-    Some((stretch::between(seen.packets, seen.fluid)?, share))
+/// Returns the stretch of an `operation`, if windows have held it whole. The pace of a part says little about the rest.
+fn stretch_of(operation: &Operation, seen: &BTreeMap<Part, Seen>) -> Option<f64> {
+    let is_whole = |it: &&Seen| it.fluid.busy.as_nanos() as f64 >= WHOLE * time(operation);
+    seen.get(&operation.part).filter(is_whole).and_then(|it| stretch::between(it.packets, it.fluid))
 }
 
 /// Returns how much the error of one time says about that of another, from 0 to 1. Times that differ by a fifth count half.
@@ -133,8 +133,8 @@ fn likeness(a: f64, b: f64) -> f64 {
 fn corrected(
     operations: &[Operation],
     percent: f64,
-    seen: &BTreeMap<Part, Seen>,
-    alone: &BTreeMap<Part, Seen>,
+    [seen, alone]: [&BTreeMap<Part, Seen>; 2],
+    run: &FluidRun<'_>,
 ) -> Option<Range> {
     let fluid = percentile(operations.iter().map(time), percent)?;
     // The stretch of an operation by its solo, and the share of its time that other loads cause.
@@ -146,26 +146,30 @@ fn corrected(
     };
     let mut near = Stretches::default();
     for operation in operations {
-        if let Some((stretch, share)) = stretch_of(operation, seen) {
-            let weight = share * share * likeness(time(operation), fluid);
-            near.add(stretch / of_solo(operation).0, weight);
+        if let Some(stretch) = stretch_of(operation, seen) {
+            near.add(stretch / of_solo(operation).0, likeness(time(operation), fluid));
         }
     }
     let usual = near.mean(1.0);
     let with_packets = |operation| {
         let (own, share_of_others) = of_solo(operation);
-        let whole = stretch_of(operation, seen).filter(|it| it.1 >= WHOLE);
-        time(operation) * own * libm::pow(whole.map_or(usual, |it| it.0 / own), share_of_others)
+        let whole = stretch_of(operation, seen);
+        time(operation) * own * libm::pow(whole.map_or(usual, |it| it / own), share_of_others)
     };
     let figure = percentile(operations.iter().map(with_packets), percent)?;
     // What is in doubt is the part of the figure that the solo does not have, or else the part beyond the median.
     let in_solo = operations
         .iter()
         .filter_map(|it| Some(alone.get(&it.part)?.packets.busy.as_nanos() as f64));
-    let known =
-        percentile(in_solo, percent).or(percentile(operations.iter().map(with_packets), 50.0))?;
+    let in_solo = percentile(in_solo, percent);
+    let known = in_solo.or_else(|| percentile(operations.iter().map(with_packets), 50.0))?;
     let doubt = libm::log(figure / known.max(1.0)).abs().max(near.disagreement(1.0));
-    Some(Range::about(figure, doubt / (1.0 + near.weight()).sqrt()))
+    // In a window, one of a series begins with the rates that the fluid model has been left with.
+    let inherits_rates =
+        run.keeps_rates_while_idle() && !operations.iter().map(|it| it.receiver).all_unique();
+    let of_windows = if inherits_rates { 0.0 } else { near.weight() };
+    let is_tested = of_windows + in_solo.map_or(0.0, |it| likeness(it, figure)) >= 0.5;
+    Some(Range { is_tested, ..Range::about(figure, doubt / (1.0 + near.weight()).sqrt()) })
 }
 
 fn percentile(times: impl Iterator<Item = f64>, percent: f64) -> Option<f64> {

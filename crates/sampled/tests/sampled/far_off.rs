@@ -88,7 +88,7 @@ cases! {
     repeated_reads_under_hpcc: ReadP99, wrong under [];
     job_beside_short_bursts_under_hpcc: CollectiveTime, wrong under [];
     job_under_pint: IterationTime, wrong under [];
-    all_to_all_on_a_chain_under_hpcc: CollectiveTime, wrong under [Sampled];
+    all_to_all_on_a_chain_under_hpcc: CollectiveTime, wrong under [];
     timely_at_an_incast: ReadP99, wrong under [Fluid, Sampled];
     isolation_under_credit: IterationTime, wrong under [Fluid, Sampled];
 }

@@ -250,9 +250,9 @@ fn a_read_is_timed_to_its_delivery_although_its_acks_wait_behind_other_data() {
 
 #[test]
 fn the_solo_of_a_collective_corrects_what_the_fluid_model_gets_wrong_in_each_iteration() {
-    let text = "topology = { kind = 'rail-optimised', rate = '400Gbps', servers_per_leaf = 4 }
-        servers = { count = 6, gpus = 8 }
-        training = [{ ranks = 48, bytes = '64MiB', iterations = 10, compute = '5ms' }]
+    let text = "topology = { kind = 'rail-optimised', rate = '100Gbps', servers_per_leaf = 4 }
+        servers = { count = 3, gpus = 8, gpu = 'a100' }
+        training = [{ ranks = 24, collective = 'all-to-all', bytes = '40MiB', iterations = 8, compute = '20ms' }]
         fluid_steps = 'long'";
     let [fluid, sampled, packets] = [FLUID, SAMPLED, &[]]
         .map(|it| run_under("hpcc", text, it).metrics.get(BusBandwidth).unwrap());

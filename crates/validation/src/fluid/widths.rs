@@ -39,8 +39,8 @@ const KINDS: [&[Metric]; 5] = {
             BusBandwidth,
             Throughput,
         ],
-        &[IterationP99, BusBandwidthMin, LastDelivery],
-        &[ReadP50, ReadP99, ReadMax, WriteP50, WriteP99, WriteMax],
+        &[LastDelivery],
+        &[IterationP99, BusBandwidthMin, ReadP50, ReadP99, ReadMax, WriteP50, WriteP99, WriteMax],
         &[SlowdownP50, SlowdownP99],
         &[PeakQueue, PeakBuffer, LongestPause],
     ]
@@ -144,7 +144,11 @@ pub fn table(halls: &[Observation], small: &[Observation]) -> String {
     // What a gap allows for needs no width. Gaps seldom bite in a hall, and an error beyond a factor of two shows when one has.
     let is_of_model = |it: &&Observation| !it.has_gap || it.errors().all(|it| it.abs() < LN_2);
     let of_halls = halls.iter().filter(is_of_model).filter(|it| it.evidence.busy_ns > 0.0);
-    let of_any_run = halls.iter().chain(small).filter(|it| !it.has_gap);
+    let of_row = |it: &Observation| {
+        let basis = if it.evidence.is_tested { Engine::Sampled } else { Engine::Fluid };
+        (!it.has_gap).then(|| Observation { basis, ..it.clone() })
+    };
+    let of_any_run = Vec::from_iter(halls.iter().chain(small).filter_map(of_row));
     let schemes = BTreeSet::from_iter(halls.iter().map(|it| it.scheme.as_str()));
     let mut rows = Vec::new();
     for engine in [Engine::Sampled, Engine::Fluid] {
@@ -157,7 +161,7 @@ pub fn table(halls: &[Observation], small: &[Observation]) -> String {
             rows.extend(row_of_halls(&chosen(of_halls.clone(), engine, &[metric])));
         }
         for kind in KINDS {
-            let row = row(&chosen(of_any_run.clone(), engine, kind), IN_ANY_RUN, extended_quantile);
+            let row = row(&chosen(of_any_run.iter(), engine, kind), IN_ANY_RUN, extended_quantile);
             rows.extend(kind.iter().filter_map(|&metric| Some(Width { metric, ..row.clone()? })));
         }
     }
@@ -261,6 +265,7 @@ mod tests {
                     core: [Figure(1.0); 2],
                     network_share: 1.0,
                     spread: 0.0,
+                    is_tested: true,
                     busy_ns: 1e6,
                 },
                 has_gap: false,
