@@ -159,6 +159,21 @@ fn the_verdict_names_the_setting_that_makes_an_estimate_unsure() {
 }
 
 #[test]
+fn an_unsure_verdict_offers_packet_runs_of_only_the_best_two_schemes_with_their_time() {
+    let test_dir = TestDir::with_scenario(SCENARIO);
+    let flags = "--scheme dcqcn,hpcc,swift,dctcp --coverage 30% --set nic.repace=false --json";
+    let printed = test_dir.call(&format!("run scenario.toml {flags} --out o")).exits(0).stdout;
+    let json: serde_json::Value = serde_json::from_str(&printed).unwrap();
+    let [purpose, command] = ["purpose", "command"].map(|it| json["next"][it].as_str().unwrap());
+    let best = [0, 1].map(|it| json["verdict"]["standings"][it]["scheme"].as_str().unwrap());
+    let schemes = command.split("--scheme ").nth(1).unwrap().split(' ').next().unwrap();
+    let schemes = Vec::from_iter(schemes.split(','));
+    assert!(schemes.len() == 2 && schemes.contains(&best[0]), "{command} for {best:?}");
+    assert!(command.ends_with("--engine packet") && !command.contains("coverage"), "{command}");
+    assert!(purpose.contains("which takes"), "{purpose}");
+}
+
+#[test]
 fn an_estimate_has_no_counters_to_export() {
     let test_dir = TestDir::with_scenario(SCENARIO);
     test_dir.call("run scenario.toml --engine fluid --out o").exits(0);
