@@ -6,6 +6,7 @@ use crate::bursts::Bursts;
 use crate::meter::Meter;
 use crate::observations::LateRoundTrips;
 use crate::port_load::PortLoad;
+use crate::random_queue::RandomQueue;
 use crate::shared::{Count, Flag, Real, Stamped};
 use crate::shown_queue::ShownQueue;
 
@@ -56,6 +57,8 @@ pub(crate) struct LinkCell {
     pub capacity: u64,
     /// Serve: the last step in which the link was served. Its queues may have ended that step empty.
     pub served_step: Count,
+    /// Send: the queue that is too short for the link to be served.
+    pub random_queue: RandomQueue,
     /// The link of the other direction.
     pub reverse: LinkId,
     /// Whether some thread serves the link.

@@ -58,6 +58,8 @@ pub(crate) struct Lane {
     draining: u32,
     /// How many entries are [bundles](crate::spread).
     bundles: u32,
+    /// For how many QPs all entries stand.
+    members: u32,
     /// When a QP next has something to do.
     pub wakes_at: Picos,
     /// The end of the last step in which a QP met a queue that held or marked its bytes.
@@ -93,6 +95,7 @@ impl Lane {
             watching: 0,
             draining: 0,
             bundles: 0,
+            members: 0,
             wakes_at: NEVER,
             congested_at: 0,
             has_shortcuts: false,
@@ -192,6 +195,7 @@ impl Lane {
                 self.watching -= u32::from(entry.wait.watch.is_set());
                 self.draining -= u32::from(entry.wait.sends_at == NEVER);
                 self.bundles -= u32::from(entry.is_bundle);
+                self.members -= u32::from(qp.control.members);
                 self.turn -= u32::from(kept < self.turn);
                 moved.push(qp.slot);
             }
@@ -289,6 +293,7 @@ impl Lane {
         self.watching += u32::from(wait.watch.is_set());
         let is_bundle = qp.is_bundle();
         self.bundles += u32::from(is_bundle);
+        self.members += u32::from(qp.control.members);
         self.entries.insert(index, Entry { wait, qp: qp.slot, is_visited: false, is_bundle });
     }
 
@@ -368,7 +373,7 @@ impl Lane {
             entry.is_visited = entry.is_visited
                 || entry.wait.watch.is_reached(self.class, cx, |queue| queue.next_head.get());
             if entry.is_visited {
-                qps[entry.qp as usize].offer(round, cx);
+                qps[entry.qp as usize].offer(round, self.members, cx);
             }
         }
     }
@@ -408,6 +413,7 @@ impl Lane {
                 qp.is_active = false;
                 moved.extend((!entry.wait.is_for_ever()).then_some(qp.slot));
                 self.turn -= u32::from(index < self.turn as usize);
+                self.members -= u32::from(qp.control.members);
                 self.bundles -= u32::from(self.entries.remove(index).is_bundle);
             } else {
                 self.watching += u32::from(entry.wait.watch.is_set());

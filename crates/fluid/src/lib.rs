@@ -45,6 +45,7 @@ mod observations;
 mod port_load;
 mod qp;
 mod queue;
+mod random_queue;
 mod resolution;
 mod round;
 mod routing;

@@ -1,7 +1,6 @@
 //! What a QP does in the last phase of a step: its bytes move on, and those that arrive cause feedback.
 
 use super::control::Acks;
-use super::probe::OwnLoad;
 use super::telemetry::HopLoad;
 use super::transit::{Passage, Watch};
 use super::{Posted, Qp, Wait};
@@ -144,17 +143,10 @@ impl Qp {
                 let (links, rtt) =
                     (&self.route.data[1..], self.control.path.base_rtt.as_picos() as f32);
                 let links = &links[..switches.min(links.len())];
-                let is_piece = self.messages[self.arriving as usize].join.is_some();
-                let steps = (times.1 - times.0).max(net.step) as f32 / net.step as f32;
-                let own = is_piece.then(|| OwnLoad {
-                    bytes: bytes as f32 / (steps * f32::from(self.stride)),
-                    qps: self.control.members.into(),
-                });
                 busiest = self.probe.read(
                     links,
                     self.class,
                     (rtt, times.1 > step.until, self.stride),
-                    own,
                     &mut self.random,
                     cx,
                 );

@@ -19,26 +19,6 @@ pub(super) struct Probe {
     averages: Vec<f32>,
 }
 
-/// What a QP of an all-to-all has sent in a step, on average, and for how many QPs it stands.
-#[derive(Clone, Copy)]
-pub(super) struct OwnLoad {
-    pub bytes: f32,
-    pub qps: f32,
-}
-
-impl OwnLoad {
-    /// Returns the mean drain time of a link that has this `utilisation` of its `capacity` and no lasting queue.
-    ///
-    /// The packets of an all-to-all come from several NICs in no order, so they queue as in M/D/1. N paced QPs, however,
-    /// keep no more than √(πN/8) packets waiting on average. The packets of one NIC never wait for each other.
-    fn random_queue(self, utilisation: f32, capacity: f32, cx: &Context<'_>) -> f32 {
-        let share = (self.bytes / (utilisation * capacity).max(1.0)).min(1.0);
-        let of_paced = (std::f32::consts::FRAC_PI_8 * self.qps / share).sqrt();
-        let packets = (utilisation * utilisation / (2.0 * (1.0 - utilisation))).min(of_paced);
-        (1.0 - share) * packets * cx.net.packet as f32 / capacity * cx.step.length as f32
-    }
-}
-
 fn of_place<T: Copy>(readings: &[T], place: Option<usize>) -> Option<T> {
     readings.get(place?).copied()
 }
@@ -65,7 +45,6 @@ impl Probe {
         links: &[LinkId],
         class: u8,
         (base_rtt, is_round, stride): (f32, bool, u8),
-        own: Option<OwnLoad>,
         random: &mut Random,
         cx: &Context<'_>,
     ) -> HopLoad {
@@ -100,10 +79,8 @@ impl Probe {
                 if cell.served_step.get() == step {
                     drain_times = queue.shown.drain_times(base_rtt, cx);
                 }
-                if let Some(own) = own {
-                    let least = own.random_queue(utilisation, cell.capacity as f32, cx);
-                    drain_times = drain_times.map(|it| it.max(least));
-                }
+                let least = cell.random_queue.drain_time(utilisation, cell.capacity, cx);
+                drain_times = drain_times.map(|it| it.max(least));
                 utilisation + drain_times[1] / base_rtt
             };
             if load > highest {

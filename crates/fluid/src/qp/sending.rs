@@ -205,9 +205,9 @@ impl Qp {
             && self.messages.back().is_some_and(|it| !it.ready.is_of_nccl())
     }
 
-    /// Tells the links of the route what to expect in this step.
+    /// Tells the links of the route what to expect in this step. The QP's lane stands for so many QPs `in_lane`.
     #[inline]
-    pub fn offer(&mut self, round: Option<usize>, cx: &mut Context<'_>) {
+    pub fn offer(&mut self, round: Option<usize>, in_lane: u32, cx: &mut Context<'_>) {
         let Some(&last_link) = self.route.data.last() else { return };
         let (route, sent) = (&self.route.data, self.sent_in_step);
         if self.is_burst(cx) {
@@ -216,6 +216,16 @@ impl Qp {
                 (self.sent_from, self.sent_until),
                 &cx.step,
             );
+        }
+        if cx.net.fabric.needs.telemetry
+            && sent > 0
+            && self.messages[self.arriving as usize].join.is_some()
+        {
+            let steps = round.map_or(self.stride.into(), |it| cx.step.left_of(it));
+            for cell in route[1..].iter().map(|&link| cx.board.link(link)) {
+                let share = sent as f32 / (steps * cell.capacity) as f32;
+                cell.random_queue.add((share, steps), in_lane, cx);
+            }
         }
         match round {
             Some(round) if sent > 0 => {
