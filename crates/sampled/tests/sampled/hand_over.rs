@@ -1,5 +1,6 @@
 //! Packets go on from the state that either engine hands over.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
 
 use fabric_engine::{RunControl, SpareCores, WindowEvent, WindowThreads, run_window};
@@ -190,4 +191,33 @@ fn packets_finish_the_joined_units_of_a_large_run_wherever_they_take_them_over()
             assert!((0.85..=1.0).contains(&share), "{share} of {load} at {micros} µs");
         }
     }
+}
+
+#[test]
+fn messages_that_took_turns_on_a_qp_begin_in_the_order_of_their_numbers() {
+    let job = |tag: &str, bytes: &str, compute: &str| {
+        format!(
+            "{{ tag = '{tag}', ranks = '0,8,16,24', collective = 'all-to-all', bytes = '{bytes}', \
+             iterations = 20, compute = '{compute}' }}"
+        )
+    };
+    let jobs =
+        format!("training=[{}, {}]", job("long", "64MiB", "0us"), job("short", "64KiB", "50us"));
+    let experiment = experiment("hpcc", &[&SHORT[1..], &[&jobs]].concat());
+    let mut overtaken = 0;
+    for micros in (100..900).step_by(100) {
+        let start = fluid_at(&experiment, at(micros));
+        let qps = start.hosts.iter().flat_map(|host| &host.qps);
+        overtaken += qps.filter(|qp| !qp.messages.is_sorted_by_key(|it| it.posted_at)).count();
+        let (records, _) = packets(&experiment, &start, at(micros + 100));
+        let mut starts = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for record in records {
+            if let Event::Ended { posting: Some(posting), .. } = record.event {
+                let of_qp = starts.entry((record.node, posting.qp)).or_default();
+                of_qp.insert(posting.sequence, posting.start);
+            }
+        }
+        assert!(starts.values().all(|it| it.values().is_sorted()), "at {micros} µs");
+    }
+    assert!(overtaken > 0);
 }

@@ -5,7 +5,7 @@ use crate::context::Context;
 use crate::fabric::Fabric;
 use crate::hand_over::{QpState, UnderWay};
 use crate::nic::tx_port::TxPort;
-use crate::units::Bytes;
+use crate::units::{Bytes, Time};
 use crate::workload::{CompletionStatus, ReadyMessage, Role};
 
 impl QueuePair {
@@ -29,12 +29,14 @@ impl QueuePair {
             self.rewound = state.acked;
         }
         self.backoff_until = state.idle_until;
-        let mut in_flight = Bytes::ZERO;
+        let (mut in_flight, mut latest) = (Bytes::ZERO, Time::ZERO);
         for UnderWay { mut message, posted_at, sent, arrived, .. } in state.messages {
             let whole = message.message.bytes;
             message.message.bytes = whole.saturating_sub(arrived);
             self.post(message, None, cx);
-            self.send_queue.backdate_newest(whole, posted_at);
+            // In the fluid model a message can get ahead of an older unit, whose slices are then posted after it.
+            latest = latest.max(posted_at);
+            self.send_queue.backdate_newest(whole, latest);
             in_flight += sent.saturating_sub(arrived);
         }
         if !uses_credit && state.idle_until <= cx.now {
