@@ -255,16 +255,32 @@ impl Inboxes {
         self.put_packet(at, Address::of(node, port), packet.into()).map_err(rebuild)
     }
 
-    /// Takes an `entry` of other inboxes, whose base must not be later than this one, or else returns its arrival.
-    #[inline(always)]
-    pub fn put_entry(&mut self, entry: InboxEntry) -> Result<(), Arrival> {
-        let (number, base) = (self.number_of(entry.node()), self.base);
-        let entries = &mut self.schedule(number, entry.at(base)).entries;
-        if entries.len() == entries.capacity() && !grow(entries) {
-            return Err(entry.into_arrival(base));
+    /// Takes the `entries` of other inboxes, whose base must not be later than this one. Those that have no room
+    /// become `arrivals`.
+    #[inline(never)]
+    pub fn put_entries(&mut self, entries: &mut Vec<InboxEntry>, arrivals: &mut Vec<Arrival>) {
+        let base = self.base;
+        let mut rest = entries.drain(..);
+        while let Some(next) = rest.as_slice().first() {
+            let number = self.number_of(next.node());
+            let own = &mut self.schedule(number, next.at(base)).entries;
+            if own.len() < own.capacity() {
+                // The entry is copied straight to its place. A copy through the stack would wait for earlier stores.
+                let Some(entry) = rest.next() else { break };
+                prefetch_beyond(std::slice::from_ref(own.push_mut(entry)), PREFETCH_DISTANCE);
+            } else if !grow(own) {
+                arrivals.extend(rest.next().map(|it| it.into_arrival(base)));
+            }
         }
-        prefetch_beyond(std::slice::from_ref(entries.push_mut(entry)), PREFETCH_DISTANCE);
-        Ok(())
+    }
+
+    /// Takes `entries` that are all for the inbox `number` in one copy, if that has room for them. Its next event
+    /// is at the time `first`, before which none of them is due.
+    pub fn append(&mut self, number: usize, first: Time, entries: &mut Vec<InboxEntry>) {
+        let own = &mut self.schedule(number, first).entries;
+        if entries.len() <= own.capacity() - own.len() {
+            own.append(entries);
+        }
     }
 
     /// Notes an event `at` this time for an inbox, unless it has an earlier one, and returns the inbox.

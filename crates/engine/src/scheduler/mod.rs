@@ -75,6 +75,8 @@ pub(crate) struct Scheduler<'a> {
 pub(crate) struct Mail {
     pub entries: Vec<InboxEntry>,
     pub arrivals: Vec<Arrival>,
+    /// When the earliest of all those is due.
+    first: Time,
 }
 
 /// A node, and the scheduler's state for it. It fills one cache line.
@@ -199,10 +201,11 @@ impl<'a> Scheduler<'a> {
     /// Takes all the `mail` of another scheduler, which must not have skipped further than this one.
     #[inline]
     pub fn accept_mail(&mut self, mail: &mut Mail) {
-        for entry in mail.entries.drain(..) {
-            if let Err(arrival) = self.outbox.inboxes.put_entry(entry) {
-                self.put_in_heap(arrival);
-            }
+        if self.slots.len() == 1 {
+            self.outbox.inboxes.append(0, mail.first, &mut mail.entries);
+        }
+        if !mail.entries.is_empty() {
+            self.outbox.inboxes.put_entries(&mut mail.entries, &mut mail.arrivals);
         }
         mail.arrivals.drain(..).for_each(|arrival| self.put_in_heap(arrival));
     }
@@ -222,7 +225,8 @@ impl<'a> Scheduler<'a> {
             let (inbox, partition) =
                 (&mut self.outbox.inboxes[number], number - self.export_inboxes.start);
             let arrivals = std::mem::take(&mut self.exported_arrivals[partition]);
-            let mut mail = Mail { entries: std::mem::take(&mut inbox.entries), arrivals };
+            let entries = std::mem::take(&mut inbox.entries);
+            let mut mail = Mail { entries, arrivals, first: inbox.next_event };
             send(partition, &mut mail);
             inbox.entries = mail.entries;
             inbox.next_event = Time::NEVER;
