@@ -305,13 +305,15 @@ impl Inboxes {
         due.clear();
         for block in blocks_of(numbers).filter(|&block| self.firsts[block] < end) {
             let first = block * Self::BLOCK;
-            // Whether a node is due is unpredictable, so each is written, and only some are kept.
-            let (inboxes, mut found, mut count) = (self.block(block), [0; Self::BLOCK], 0);
-            for number in first.max(numbers.start)..(first + Self::BLOCK).min(numbers.end) {
-                found[count % Self::BLOCK] = number;
-                count += usize::from(inboxes[number % Self::BLOCK].next_event < end);
+            // Whether a node is due is unpredictable, so that is gathered in bits.
+            let is_due = |(bit, inbox): (usize, &Inbox)| u32::from(inbox.next_event < end) << bit;
+            let mut bits: u32 = self.block(block).iter().enumerate().map(is_due).sum();
+            bits &= u32::MAX << numbers.start.saturating_sub(first);
+            bits &= !(u32::MAX << (numbers.end - first).min(Self::BLOCK));
+            while bits != 0 {
+                due.push(first + bits.trailing_zeros() as usize);
+                bits &= bits - 1;
             }
-            due.extend_from_slice(&found[..count]);
         }
     }
 

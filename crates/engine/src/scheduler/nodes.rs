@@ -16,6 +16,9 @@ use crate::violation::{Violation, catching_panics};
 /// a heartbeat.
 const HOSTS_PER_HEARTBEAT: usize = 32;
 
+/// With fewer hosts in a window, there is no work behind which their prefetches could hide.
+const MIN_PREFETCHED_HOSTS: usize = 4;
+
 /// The whole inbox is scanned in every window, and a long cable can hold thousands of packets. So if more
 /// than this many are left after a window, the distant ones are moved out.
 const MAX_LEFT_OVER: usize = 1024;
@@ -63,9 +66,17 @@ impl Scheduler<'_> {
     #[inline(never)]
     fn run_hosts(&mut self, due: &[usize], window @ (start, end): (Time, Time)) {
         let latency = self.fabric.topology.scale_up().map_or(Duration::ZERO, |it| it.latency);
-        (0..HOSTS_AHEAD).for_each(|newest| self.prefetch_hosts(due, newest, window));
+        let is_prefetched = due.len() >= MIN_PREFETCHED_HOSTS;
+        if is_prefetched {
+            (0..HOSTS_AHEAD).for_each(|newest| self.prefetch_hosts(due, newest, window));
+        } else {
+            due.iter()
+                .for_each(|&it| self.sorter.sort(&mut self.outbox.inboxes[it].entries, window));
+        }
         for (position, &index) in due.iter().enumerate() {
-            self.prefetch_hosts(due, position + HOSTS_AHEAD, window);
+            if is_prefetched {
+                self.prefetch_hosts(due, position + HOSTS_AHEAD, window);
+            }
             let domain = self.domains[index].start as usize..self.domains[index].end as usize;
             let until = if domain.is_empty() { end } else { end.min(start + latency) };
             if self.outbox.inboxes[index].next_event < until {

@@ -44,7 +44,12 @@ fn plain_records(experiment: &Experiment, until: Time) -> Vec<String> {
 
 #[track_caller]
 fn assert_agrees_with_a_plain_engine(text: &str, until: Duration) {
-    for scheme in ["dcqcn", "hpcc"] {
+    assert_agrees_under(&["dcqcn", "hpcc"], text, until);
+}
+
+#[track_caller]
+fn assert_agrees_under(schemes: &[&str], text: &str, until: Duration) {
+    for scheme in schemes {
         let (experiment, until) = (experiment(text, scheme), Time::ZERO + until);
         let partitioning = Partitioning::exactly(&experiment.fabric.topology, 1);
         let nodes = partitioning.split(InitialState::of_all_nodes(&experiment)).remove(0);
@@ -54,7 +59,7 @@ fn assert_agrees_with_a_plain_engine(text: &str, until: Duration) {
 
         assert_eq!((report.violation, report.progress.busy_hosts), (None, 0));
         let is_same = in_order(report.records.concat()) == plain_records(&experiment, until);
-        assert!(is_same, "the records differ under {scheme}");
+        assert!(is_same, "the records differ under {scheme} for {text}");
     }
 }
 
@@ -66,9 +71,36 @@ fn a_crowded_inbox_is_sorted_even_if_many_packets_arrive_at_once() {
     assert_agrees_with_a_plain_engine(text, Duration::from_millis(20));
 }
 
+/// The plain engine has no inboxes, so its switches take every arrival on their general path.
+#[test]
+fn the_express_path_of_a_switch_agrees_with_its_general_path() {
+    let load = "topology = { kind = 'clos', hosts_per_leaf = 6, leaves = 3, spines = 3, rate = '100Gbps' }\n\
+                reads = [{ servers = '3-17', clients = '0-2', count = 4, within = '1100us', bytes = '300kB' }]\n\
+                training = [{ ranks = '3-14', bytes = '3MB', iterations = 1 }]\n";
+    let lossless: &[&str] = &["dcqcn", "hpcc", "hpcc-pint", "pfc-only"];
+    let trimmed = "priorities.lossless = []\nswitch.trimming.enabled = true\n\
+                   nic = { recovery = 'selective-repeat', path_selection = 'reps' }";
+    for (schemes, settings) in [
+        (lossless, "switch = { buffer = '3MB', cell = '254B', slices = 2, reserve = '9kB' }"),
+        (&["dcqcn"], "switch.xoff = '40kB'\nnic.ack_priority = 5"),
+        (&["dcqcn"], "switch.queue_limit = '200kB'\nrouting.hash = 'murmur3'"),
+        (&["dcqcn"], "routing.balance = 'adaptive-packet'\nnic.recovery = 'selective-repeat'"),
+        (&["hpcc"], "routing.balance = 'adaptive-flowlet'"),
+        (&["dcqcn"], "priorities.lossless = []\nswitch.buffer = '1MB'\nnic.rto = '200us'"),
+        (&["nscc"], trimmed),
+        (
+            &["hpcc"],
+            "routing.reconvergence = '30us'\nnic.rto = '200us'\n\
+             faults = [{ kind = 'link_down', a = 'leaf-0', b = 'spine-1', at = '90us', for = '200us' }]",
+        ),
+    ] {
+        assert_agrees_under(schemes, &format!("{load}{settings}"), Duration::from_millis(200));
+    }
+}
+
 #[test]
 fn packets_keep_their_times_on_cables_that_hold_thousands_or_take_longer_than_an_entry_can_tell() {
-    for delay in ["1ms", "4294us", "9ms"] {
+    for delay in ["1ms", "2147us", "4294us", "9ms"] {
         let text = format!(
             "topology = {{ kind = 'clos', hosts_per_leaf = 2, leaves = 2, spines = 1, \
                            leaf_spine.delay = '{delay}' }}\n\

@@ -82,6 +82,12 @@ impl Port {
         PriorityTotals::find_or_add(&mut self.cold.counters.per_event, priority)
     }
 
+    /// Starts loading the counters that a packet changes if its `priority` is not the usual one.
+    #[inline(always)]
+    pub fn prefetch_counters(&self, priority: Priority) {
+        crate::prefetch(&self.cold.counters.per_packet[priority.index()].traffic);
+    }
+
     /// Counts a packet that a switch has marked with ECN, or that a NIC has received with a mark.
     #[inline(always)]
     pub fn count_marked(&mut self, priority: Priority) {

@@ -199,3 +199,27 @@ impl SwitchSettings {
         self.ecn.validate()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::descriptor::Descriptor;
+    use crate::node_tests::harness::packet;
+    use crate::packet::Kind;
+
+    #[test]
+    fn cells_are_counted_exactly_without_a_division() {
+        let mut packet = Descriptor::from(Box::new(packet(Kind::Data, (0, 1), 0)));
+        for cell in 1..=4096 {
+            let settings = SwitchSettings { cell: Bytes(cell.into()), ..SwitchSettings::default() };
+            let last = u16::MAX / cell * cell;
+            for frame in [1, cell, cell + 1, last - 1, last, last.saturating_add(1), u16::MAX] {
+                packet.edit(|it| it.frame_bytes = frame);
+                assert_eq!(
+                    settings.cells().taken_by(packet.header),
+                    settings.in_cells(packet.frame())
+                );
+            }
+        }
+    }
+}

@@ -4,11 +4,11 @@
 //! would start that chain afresh after every wrong guess. A loop that only routes has no such branch.
 
 use super::Switch;
-use super::express::{PREFETCH_AHEAD, Stop};
+use super::express::{PREFETCH_AHEAD, Stop, prefetch_telemetry};
 use super::path_log::Notes;
 use crate::context::Context;
 use crate::descriptor::Descriptor;
-use crate::ids::PortId;
+use crate::ids::{PortId, Priority};
 use crate::inboxes::{InboxEntry, Key, Origin, Sorter};
 use crate::prefetch::{prefetch, prefetch_item};
 use crate::settings::{Balance, Hash};
@@ -83,8 +83,12 @@ impl Switch {
     ) -> Batch<'a> {
         prefetch(&entries[..entries.len().min(PREFETCHED_ENTRIES)]);
         self.router.prefetch_for(entries.len());
-        if self.has_telemetry && entries.len() > self.ports.len() / 2 {
+        let is_busy = entries.len() > self.ports.len() / 4;
+        if is_busy && self.has_telemetry {
             self.transmitter.ecn_and_int.prefetch_rates();
+        }
+        if is_busy && self.has_queue_limit {
+            self.queue_monitor.prefetch_bursts();
         }
         if !entries.is_empty() && self.load_balancer.is_reading_due(window.1) {
             prefetch(&self.ports[..]);
@@ -125,13 +129,41 @@ impl Switch {
         let table = self.router.installed().table(&cx.fabric.topology);
         let (hash_key, ports) = (self.load_balancer.hash_key(), &self.ports[..]);
         for (key, route) in keys.iter().zip(routes) {
-            let flow = entries[key.index()].header().flow();
+            let header = entries[key.index()].header();
+            let flow = header.flow();
             *route = match HASHES {
                 true => table.hashed_route(flow.dst(), flow.seeded_hash(hash_key)),
                 false => table.open_route(flow.dst()),
             };
             prefetch_item(ports, key.port().index());
             prefetch_item(ports, route.index_to_prefetch());
+            if header.priority() != self.recent_priority {
+                self.prefetch_counters(header.priority(), key.port(), *route);
+            }
+        }
+    }
+
+    /// Starts loading the counters of a `priority` that is probably not the usual one of a packet's ports.
+    #[cold]
+    #[inline(never)]
+    fn prefetch_counters(&self, priority: Priority, ingress: PortId, route: Route) {
+        for port in [ingress, route.port().unwrap_or(ingress)] {
+            self.ports[port.index()].prefetch_counters(priority);
+        }
+    }
+
+    /// Starts loading what the general path will need for a packet that comes some way after the next of a `batch`.
+    #[inline(always)]
+    fn prefetch_coming(&self, batch: &Batch<'_>, cx: &Context<'_>) {
+        let position = batch.next + PREFETCH_AHEAD;
+        let Some(key) = batch.keys.get(position) else { return };
+        self.buffer.prefetch_pg((key.port(), self.recent_priority));
+        if let Some(egress) = batch.routes[position].port() {
+            prefetch(self.queues.get((egress, self.recent_priority)));
+            self.ports[egress.index()].prefetch_peers_inbox(cx);
+        }
+        if self.has_telemetry {
+            prefetch_telemetry(batch.entries, batch.keys, batch.next);
         }
     }
 
@@ -151,6 +183,7 @@ impl Switch {
                 || !header.is_ordinary(header.priority())
                 || !self.ports[key.port().index()].is_plain_for(header.class())
             {
+                self.prefetch_coming(batch, cx);
                 let (ingress, packet) = batch.take_next();
                 self.forward(ingress, packet, route, cx);
                 continue;

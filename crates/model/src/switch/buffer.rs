@@ -207,6 +207,11 @@ impl SharedBuffer {
         }
     }
 
+    #[inline(always)]
+    pub fn prefetch_pg(&self, ingress: PgId) {
+        crate::prefetch(&self.pgs[ingress]);
+    }
+
     pub fn held(&self) -> Bytes {
         self.held
     }

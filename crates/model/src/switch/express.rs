@@ -401,7 +401,7 @@ fn decline(entry: &mut InboxEntry) -> Result<(), Stop> {
 
 /// Prefetches the telemetry of the packets that come some way after the `next`, in two steps.
 #[inline(always)]
-fn prefetch_telemetry(entries: &[InboxEntry], keys: &[Key], next: usize) {
+pub(super) fn prefetch_telemetry(entries: &[InboxEntry], keys: &[Key], next: usize) {
     if let Some(later) = keys.get(next + 2 * PREFETCH_AHEAD) {
         entries[later.index()].prefetch_data();
     }

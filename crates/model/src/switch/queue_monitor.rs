@@ -34,6 +34,10 @@ impl QueueMonitor {
         }
     }
 
+    pub fn prefetch_bursts(&self) {
+        crate::prefetch(&self.busy_since[..]);
+    }
+
     pub fn next_sample(&self) -> Time {
         self.next_sample
     }

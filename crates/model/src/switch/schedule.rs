@@ -45,7 +45,9 @@ impl Schedule {
     /// Removes and returns the earliest timed wake, if it is due by `now`.
     #[inline(always)]
     pub fn take_due(&mut self, now: Time) -> Option<PortId> {
-        self.timers.take_due(now)
+        let port = self.timers.take_due(now)?;
+        self.waiting[port.index() / WORD_BITS] &= !bit_of(port);
+        Some(port)
     }
 
     /// Sets a wake for the end of the present frame of `port`, if another is waiting.
