@@ -150,7 +150,7 @@ impl QpTimerQueue {
     #[inline(always)]
     pub fn prefetch(&self) {
         if self.later.capacity() > 0 {
-            crate::prefetch_start(self.top());
+            crate::prefetch::prefetch_start(self.top());
         }
         if self.later.len() > 3 {
             crate::prefetch(self.top());

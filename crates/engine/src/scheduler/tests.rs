@@ -11,7 +11,8 @@ fn experiment(text: &str, scheme: &str) -> Experiment {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("scenario.toml");
     std::fs::write(&path, text).unwrap();
-    let request = Request { scenario: Some(path), ..Request::default() };
+    let request =
+        Request { scenario: Some(path), schemes: vec![scheme.into()], ..Request::default() };
     Scenario::load(&request).unwrap().build(scheme, 1).unwrap()
 }
 

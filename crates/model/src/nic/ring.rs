@@ -96,7 +96,7 @@ impl<T: Default> Ring<T> {
         self.slots
             .get(self.index_of(self.head)..)
             .filter(|it| !it.is_empty())
-            .map(crate::prefetch_start);
+            .map(crate::prefetch::prefetch_start);
     }
 
     #[cold]

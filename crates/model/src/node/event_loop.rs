@@ -35,9 +35,10 @@ impl Node {
         until: Time,
         out: &mut Outbox,
     ) {
+        let mut arrivals = arrivals.peekable();
         if fabric.topology.is_host(self.id) {
             self.advance_host(fabric, &mut Vec::new(), arrivals, until, out);
-        } else {
+        } else if arrivals.peek().is_some() || !matches!(self.device, AnyDevice::Idle) {
             self.advance_switch(
                 fabric,
                 &mut Vec::new(),

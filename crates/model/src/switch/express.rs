@@ -6,7 +6,7 @@
 //! that is not so, and the general path in `arrivals.rs` takes it.
 //!
 //! So a new feature belongs in the general path. It must only make the express path decline the packets that it
-//! concerns: by their class, by a port that is not plain, or by a test in [`Express::admit`].
+//! concerns: by their class, by a port that is not plain, or by a test in [`Express::forward`].
 //! `journal/1100-a-switch-that-forwards-descriptors.md` has the measurements.
 
 use super::Switch;

@@ -8,6 +8,9 @@
 //! packet that finds no room is dropped, or cut to its headers (`trimming`). An `urgent` packet
 //! bypasses the buffer and the queues.
 //!
+//! That is the general path, which takes any packet. A switch orders and routes a whole window's packets at once
+//! (`batch`), and most of them then take the `express` path, which does the same where nothing notable happens.
+//!
 //! Ports usually send their queued packets late, as `departures` explains. So whatever reads a port's
 //! queues or counters must first let that port catch up, and whatever reads the buffer's, all ports.
 //!

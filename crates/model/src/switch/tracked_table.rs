@@ -63,7 +63,7 @@ impl<T: Tracked> TrackedTable<T> {
     }
 
     /// Calls `check` on each cell that has changed since the last call, or was in use then. `check`
-    /// says whether the cell is still in use.
+    /// says whether the cell is still in use, and may tidy it.
     #[inline(always)]
     pub fn check_in_use(
         &mut self,
