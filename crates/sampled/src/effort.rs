@@ -2,6 +2,7 @@
 //!
 //! Effort is counted in what the fluid model takes for one transmission of a data packet. No result depends on it.
 
+use fabric_fluid::Fluid;
 use fabric_model::record::{Ending, Event, Record};
 use fabric_model::workload::{LoadKind, Operation, Plan};
 use fabric_model::{Census, Experiment, ProgressCounters};
@@ -11,6 +12,9 @@ use crate::budget::Budget;
 /// The model steps every QP that has data, and a rank of an all-to-all has data for all its peers at once. So each
 /// packet of an all-to-all takes this much more for each peer.
 const EFFORT_OF_PEER: f64 = 0.6;
+
+/// An all-to-all whose units are joined takes as much as one with so many peers; see journal/1200.
+const PEERS_WHEN_JOINED: usize = 4;
 
 /// One rank's part in one collective takes this much, even if it never leaves a scale-up domain.
 const EFFORT_OF_CALL: f64 = 2500.0;
@@ -48,7 +52,7 @@ pub(crate) struct PassEffort {
 }
 
 impl PassEffort {
-    pub fn of(experiment: &Experiment) -> Self {
+    pub fn of(experiment: &Experiment, fluid: &Fluid<'_>) -> Self {
         let (census, packet) =
             (Census::of(experiment), experiment.fabric.settings.packet.payload.as_f64());
         // The effort and the payload of each tag.
@@ -56,6 +60,7 @@ impl PassEffort {
         let (mut of_calls, mut most_peers) = (0.0, 0);
         let mut add = |tag: u32, plan: &Plan, ranks: usize, times: f64| {
             let peers = if plan.call().operation == Operation::AllToAll { ranks - 1 } else { 0 };
+            let peers = if fluid.joins(plan) { peers.min(PEERS_WHEN_JOINED) } else { peers };
             let of_peers = plan.volume().network_bytes / packet * peers as f64 * EFFORT_OF_PEER;
             let (effort, payload) = &mut by_tag[tag as usize];
             *effort += times * (of_peers + ranks as f64 * EFFORT_OF_CALL);
@@ -140,7 +145,6 @@ impl PassEffort {
 
 #[cfg(test)]
 mod tests {
-    use fabric_fluid::Fluid;
     use fabric_model::units::{Duration, Time};
     use fabric_scenario::{Request, Scenario};
 
@@ -157,8 +161,8 @@ mod tests {
             ..Request::default()
         };
         let experiment = Scenario::load(&request).unwrap().build("dcqcn", 1).unwrap();
-        let (mut fluid, mut effort) =
-            (Fluid::new(&experiment).unwrap(), PassEffort::of(&experiment));
+        let mut fluid = Fluid::new(&experiment).unwrap();
+        let mut effort = PassEffort::of(&experiment, &fluid);
         let [after_ring, at_end] = [40, 1000].map(|millis| {
             let mut records = Vec::new();
             fluid.advance(Time::ZERO + Duration::from_millis(millis), 1, &mut records);

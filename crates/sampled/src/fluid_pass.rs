@@ -145,10 +145,10 @@ impl<'scope, 'a> FluidPass<'scope, 'a> {
             waits: Waits::of(experiment),
             exposure: ExposureMeter::of(experiment),
             max_threads,
+            effort: PassEffort::of(experiment, &fluid),
             fluid: Some(fluid),
             usage: None,
             notes,
-            effort: PassEffort::of(experiment),
             sampler,
         })
     }

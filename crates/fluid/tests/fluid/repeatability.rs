@@ -43,6 +43,8 @@ fn threads_cuts_and_checkpoints_change_no_record() {
         // A run this small has turns and rounds only with long steps.
         ("dcqcn", &["fluid_steps=long"]),
         ("hpcc", &["fluid_steps=long", "training.collective=all-reduce"]),
+        // These have joined units.
+        ("hpcc", &["fluid_steps=long", "training.ranks=0-15", "training.bytes=60MB"]),
         ("hpcc", &["routing.balance=adaptive-flowlet"]),
         ("nscc", TRIMMED),
         (

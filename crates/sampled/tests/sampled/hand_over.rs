@@ -7,6 +7,7 @@ use fabric_engine::{RunControl, SpareCores, WindowEvent, WindowThreads, run_wind
 use fabric_fluid::Fluid;
 use fabric_model::Experiment;
 use fabric_model::hand_over::{HandOver, HostState};
+use fabric_model::random::Random;
 use fabric_model::record::{Ending, Event, Record};
 use fabric_model::schemes::AnyScheme;
 use fabric_model::units::{Duration, Time};
@@ -220,4 +221,72 @@ fn messages_that_took_turns_on_a_qp_begin_in_the_order_of_their_numbers() {
         assert!(starts.values().all(|it| it.values().is_sorted()), "at {micros} µs");
     }
     assert!(overtaken > 0);
+}
+
+/// Returns a scheme, and a small scenario whose collective is joined in long steps.
+fn drawn_with_joined_units(seed: u64) -> (&'static str, String) {
+    let mut random = Random::new(seed, "joined units", 0);
+    let mut one_of = |choices: &[&'static str]| choices[random.below(choices.len())];
+    let text = format!(
+        "seed = {seed}
+         servers = {{ count = 4, gpus = {} }}
+         topology = {{ {}, servers_per_leaf = 2, spines = 2, rate = '200Gbps' }}
+         nccl = {{ proto = 'simple', buffsize = '64KiB', rto = '1ms', min_nchannels = 4, max_nchannels = 4, {} }}
+         training = [{{ ranks = 'all', iterations = 2, {} }}]
+         faults = [{}]
+         {}",
+        one_of(&["1", "2", "4"]),
+        one_of(&["kind = 'rail-optimised'", "kind = 'multi-plane', planes = 2"]),
+        one_of(&["ib_qps_per_connection = 1", "ib_qps_per_connection = 3", "pxn_disable = true"]),
+        one_of(&["collective = 'all-to-all', bytes = '9000001B'", "algorithm = 'ring', bytes = '7000003B'"]),
+        one_of(&[
+            "",
+            "{ kind = 'link_down', a = 'leaf-0', b = 'spine-0', at = '130us', for = '300us' }",
+            "{ kind = 'link_down', a = 0, b = 'leaf-0', at = '130us', for = '100us' }",
+            "{ kind = 'bit_errors', a = 0, b = 'leaf-0', ber = 3e-8, at = '50us' }",
+            "{ kind = 'crash', a = 'leaf-0', at = '130us' }",
+            "{ kind = 'isolate', a = 1, at = '130us', for = '200us' }",
+        ]),
+        one_of(&[
+            "",
+            "nic.recovery = 'selective-repeat'\nrouting.balance = 'adaptive-packet'",
+            "nic = { recovery = 'selective-repeat', path_selection = 'reps' }\npriorities.lossless = []\nswitch.trimming.enabled = true",
+        ]),
+    );
+    (one_of(&["dcqcn", "hpcc", "nscc", "swift", "credit"]), text)
+}
+
+#[test]
+fn drawn_joined_units_end_in_the_fluid_model_and_after_a_hand_over() {
+    let mut ran = 0;
+    for seed in 0..60 {
+        let (scheme, text) = drawn_with_joined_units(seed);
+        let build = |steps: &str| {
+            let (schemes, sets) = (vec![scheme.to_owned()], vec![format!("fluid_steps={steps}")]);
+            let request = Request { text: Some(text.clone()), schemes, sets, ..Request::default() };
+            Scenario::load(&request).ok()?.build(scheme, seed).ok()
+        };
+        // Some schemes cannot be sprayed.
+        let Some((joined, plain)) = build("long").zip(build("short")) else { continue };
+        ran += 1;
+        let [of_joined, of_plain] = [&joined, &plain].map(|experiment| {
+            let (mut fluid, mut records) = (Fluid::new(experiment).unwrap(), Vec::new());
+            fluid.advance(Time::NEVER, 1, &mut records);
+            assert_eq!(fluid.progress().busy_hosts, 0, "{scheme}: {text}");
+            fluid.finish(&mut records);
+            records.iter().try_fold((0, 0), |(slices, bytes), record| match &record.event {
+                Event::SlicesEnded(it) => Some((slices + it.count, bytes + it.first.bytes.0)),
+                Event::Ended { message, ending: Ending::Acked, .. } => {
+                    Some((slices + 1, bytes + message.bytes.0))
+                }
+                Event::Ended { .. } => None,
+                _ => Some((slices, bytes)),
+            })
+        });
+        assert!(of_joined.zip(of_plain).is_none_or(|(a, b)| a == b), "{scheme}: {text}");
+        let (_, end) = packets(&joined, &fluid_at(&joined, at(100 + seed % 3 * 100)), at(300_000));
+        let is_done = |it: &HostState| it.runner.progress(&joined.fabric, false).busy_hosts == 0;
+        assert!(end.hosts.iter().all(is_done), "{scheme}: {text}");
+    }
+    assert!(ran > 40, "{ran}");
 }

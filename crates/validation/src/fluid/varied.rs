@@ -66,6 +66,7 @@ const FAULTS: &[&str] = &[
     "kind = 'link_down', a = 'leaf-0', b = 'spine-0', for = '200us'",
     "kind = 'link_down', a = 0, b = 'leaf-0', for = '50us'",
     "kind = 'slow_link', a = 'leaf-0', b = 'spine-0', rate = '25Gbps'",
+    "kind = 'bit_errors', a = 'leaf-0', b = 'spine-0', ber = 1e-8, for = '2ms'",
     "kind = 'crash', a = 'spine-0', for = '5ms'",
     "kind = 'crash', a = 9, for = '1ms'",
     "kind = 'isolate', a = 'leaf-1', for = '1ms'",

@@ -11,9 +11,9 @@ use super::Schedule;
 use super::pattern::{ConnectionId, Slicing};
 use super::transport::{Address, Leg, Path, Transport};
 use crate::ids::MessageId;
-use crate::units::{Bytes, Time};
+use crate::units::{Bytes, Duration, Time};
 use crate::workload::collective::{
-    Algorithm, Communicator, Completion, CompletionKind, Launch, plan,
+    Algorithm, Communicator, Completion, CompletionKind, Launch, Plan, plan,
 };
 use crate::workload::{CompletionStatus, Granularity, Outcome, ReadyMessage, Role};
 
@@ -163,6 +163,16 @@ impl Transport<'_> {
     fn bytes_for(&self, path: &Path) -> Bytes {
         let ranks = self.launch.communicator.ranks() as u64;
         super::part(self.launch.plan.call().bytes, path.connection.receiver as u64, ranks)
+    }
+}
+
+impl Plan {
+    /// Returns whether this is an all-to-all whose runners can join its channels, in a network whose longest unloaded
+    /// `round_trip` is this.
+    pub fn can_join_channels(&self, round_trip: Duration) -> bool {
+        let granularity =
+            Granularity::Coarse { round_trip, dilates_rings: false, joins_channels: true };
+        matches!(&self.schedule, plan::Schedule::Nccl(it) if it.is_joined_in(granularity))
     }
 }
 
