@@ -18,7 +18,7 @@
 //!
 //! A port whose QPs meet only calm queues does all this once for a whole `round` of up to 100 µs, and then sleeps.
 //!
-//! In a large run, an all-to-all sends each peer one message (`joins`), and QPs that share a route are stepped as one (`spread`).
+//! In a large run, one message stands for all channels of a peer (`joins`), and its QPs that share a route are stepped as one (`spread`).
 //!
 //! QPs and links tell each other all this through the `board`. They only add whole numbers there, and each QP
 //! has its own random stream, so a run gives one result on any number of threads.

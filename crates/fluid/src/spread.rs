@@ -1,4 +1,4 @@
-//! The QPs over which a NIC spreads the joined units for one peer: all QPs of all the channels of an all-to-all.
+//! The QPs over which a NIC spreads the joined units for one peer: all QPs of the channels that are joined.
 //!
 //! Those that share a route meet the same queues and get like feedback. So one *bundle* takes their place. It is a QP whose
 //! scheme acts for one of its members, and which sends as much as all of them. The members stay idle until a hand-over

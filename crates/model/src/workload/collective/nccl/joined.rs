@@ -10,7 +10,6 @@
 use super::Schedule;
 use super::pattern::{ConnectionId, Slicing};
 use super::transport::{Address, Leg, Path, Transport};
-use crate::ids::MessageId;
 use crate::units::{Bytes, Duration, Time};
 use crate::workload::collective::{
     Algorithm, Communicator, Completion, CompletionKind, Launch, Plan, plan,
