@@ -48,21 +48,22 @@ pub(crate) struct Board {
     pub has_corruption: Flag,
 }
 
+/// The first cache line has all that a QP needs, unless it reads telemetry.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-#[repr(align(64))]
+#[repr(C, align(64))]
 pub(crate) struct LinkCell {
     /// Send: the bytes that are offered to the link. Its total is what the link has sent.
     pub load: Meter,
     /// The bytes that the link can send in a step.
     pub capacity: u64,
-    /// Serve: the last step in which the link was served. Its queues may have ended that step empty.
-    pub served_step: Count,
-    /// Send: the queue that is too short for the link to be served.
-    pub random_queue: RandomQueue,
     /// The link of the other direction.
     pub reverse: LinkId,
     /// Whether some thread serves the link.
     pub is_listed: Flag,
+    /// Serve: the last step in which the link was served. Its queues may have ended that step empty.
+    pub served_step: Count,
+    /// Send: the queue that is too short for the link to be served.
+    pub random_queue: RandomQueue,
 }
 
 /// The egress queue of one link and class.

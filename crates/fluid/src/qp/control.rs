@@ -107,7 +107,8 @@ impl Control {
 
     #[inline]
     pub(super) fn prefetch(&self) {
-        prefetch(&self.in_flight);
+        prefetch(&self.limits.next_tick);
+        prefetch(&self.members);
         prefetch(&self.path.line_rate);
         prefetch(&self.acks);
         prefetch(&self.hop_at);
@@ -128,9 +129,7 @@ impl Control {
         if let Some(cnp) = self.cnps.front() {
             prefetch(cnp);
         }
-        if let Some(acks) = self.acks.front() {
-            prefetch(acks);
-        }
+        self.acks.iter().take(2).for_each(prefetch);
     }
 
     /// Tells the scheme of an event, after the ticks that were due before it.

@@ -47,7 +47,7 @@ impl Qp {
         }
         self.transit.prefetch();
         for &link in &self.route.data {
-            prefetch(cx.board.link(link));
+            prefetch(&cx.board.link(link).capacity);
         }
         self.control.prefetch_first_feedback();
     }
@@ -78,6 +78,10 @@ impl Qp {
             prefetch(&self.probe);
             for &link in self.route.data.iter().skip(1) {
                 prefetch(cx.board.link(link));
+            }
+            // The last link is most often the busiest, and its ACKs count too.
+            if let Some(&reverse) = self.route.acks.first() {
+                prefetch(&cx.board.link(reverse).capacity);
             }
         }
     }
