@@ -7,12 +7,13 @@
 //! A joined unit has the id of its first slice on the first of its channels, and so has a joined clear-to-send. Either can be *separated*
 //! into those of its channels at any time.
 
-use super::Schedule;
+use super::direct::bytes_per_peer;
 use super::pattern::{ConnectionId, Slicing};
 use super::transport::{Address, Leg, Path, Transport};
+use super::{MAX_SLICES, Schedule};
 use crate::units::{Bytes, Duration, Time};
 use crate::workload::collective::{
-    Algorithm, Communicator, Completion, CompletionKind, Launch, Plan, plan,
+    Algorithm, Call, Communicator, Completion, CompletionKind, Launch, Operation, Plan, plan,
 };
 use crate::workload::{CompletionStatus, Granularity, Outcome, ReadyMessage, Role};
 
@@ -30,6 +31,17 @@ impl Schedule {
     pub(super) fn is_joined_ring(&self, granularity: Granularity) -> bool {
         matches!(granularity, Granularity::Coarse { dilates_rings: true, joins_channels: true, .. })
             && self.ways.is_some()
+    }
+
+    /// Returns whether this is an all-to-all between servers in which every rank has its own NIC, and each channel has more
+    /// than a window to send. A shorter send ends before the QPs of its channels have become alike.
+    pub(super) fn can_join_sends(&self, call: &Call, communicator: &Communicator) -> bool {
+        let per_channel = self.share(bytes_per_peer(call, communicator.ranks()), 0);
+        call.operation == Operation::AllToAll
+            && !self.may_crowd_receiver
+            && self.max_legs <= 2
+            && per_channel > self.chunk * u64::from(self.window)
+            && call.bytes.0 / self.chunk.0.max(1) * u64::from(self.stripes) <= MAX_SLICES
     }
 
     /// Returns how many different ways the channels take, if this is a dilated ring in which each way has equally many, and several.

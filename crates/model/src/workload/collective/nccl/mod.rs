@@ -151,22 +151,7 @@ impl Schedule {
         let share = schedule.share(call.bytes, 0);
         if algorithm == Algorithm::Direct {
             schedule.plan_sends(call, communicator, topology, nccl);
-            let nic_rate = Rate::from_bps(communicator.slowest_nic(topology));
-            let covered = schedule
-                .round_trip_covered_at(nic_rate)
-                .filter(|_| settings.nic.qps != QpCount::PerMessage);
-            // Slices that take several QPs in turn use more paths than the message of one stripe can.
-            schedule.covered_round_trip =
-                covered.filter(|_| nccl.qps(&settings.nic, ports) == stripes);
-            let messages = call.bytes.0 / schedule.chunk.0.max(1) * u64::from(schedule.stripes);
-            let per_channel = schedule.share(direct::bytes_per_peer(call, communicator.ranks()), 0);
-            let can_join = call.operation == Operation::AllToAll
-                && !schedule.may_crowd_receiver
-                && schedule.max_legs <= 2
-                && messages <= MAX_SLICES
-                // A send that fits into its window ends before the QPs of its channels have become alike.
-                && per_channel > schedule.chunk * u64::from(schedule.window);
-            schedule.joined_round_trip = covered.filter(|_| can_join);
+            schedule.allow_units(call, communicator, topology, settings, ports);
         } else if algorithm == Algorithm::Tree || call.operation.has_root() {
             schedule.chunk = match (call.chunk, algorithm) {
                 (Some(chunk), _) => call.checked_chunk(chunk)?.min(buffer),
@@ -187,10 +172,28 @@ impl Schedule {
         schedule.max_slices = slices as u32;
         schedule.dilation =
             Dilation::of(ring::Ring { communicator, call, schedule: &schedule }, settings);
-        schedule.ways =
-            schedule.ways_to_join(communicator).filter(|_| settings.nic.qps != QpCount::PerMessage);
+        schedule.ways = schedule.ways_to_join(communicator);
         schedule.check_routes(call, communicator, topology)?;
         Ok(schedule)
+    }
+
+    /// Sets on which networks the sends of NICs with so many `ports` can be coarse units.
+    fn allow_units(
+        &mut self,
+        call: &Call,
+        communicator: &Communicator,
+        topology: &Topology,
+        settings: &Settings,
+        ports: usize,
+    ) {
+        let nic_rate = Rate::from_bps(communicator.slowest_nic(topology));
+        let covered = self
+            .round_trip_covered_at(nic_rate)
+            .filter(|_| settings.nic.qps != QpCount::PerMessage);
+        // Slices that take several QPs in turn use more paths than the message of one stripe can.
+        let (nccl, qps) = (&settings.nccl, settings.nccl.qps(&settings.nic, ports));
+        self.covered_round_trip = covered.filter(|_| nccl.ib_split_data_on_qps || qps == ports);
+        self.joined_round_trip = covered.filter(|_| self.can_join_sends(call, communicator));
     }
 
     /// Sets the channels, chunks and window of sends.
