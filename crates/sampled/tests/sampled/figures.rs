@@ -249,15 +249,16 @@ fn a_read_is_timed_to_its_delivery_although_its_acks_wait_behind_other_data() {
 }
 
 #[test]
-fn the_solo_of_a_collective_corrects_what_the_fluid_model_gets_wrong_in_each_iteration() {
-    let text = "topology = { kind = 'rail-optimised', rate = '100Gbps', servers_per_leaf = 4 }
-        servers = { count = 3, gpus = 8, gpu = 'a100' }
-        training = [{ ranks = 24, collective = 'all-to-all', bytes = '40MiB', iterations = 8, compute = '20ms' }]
+fn a_collective_that_meets_no_other_load_gets_the_time_of_a_packet_run_from_its_solo() {
+    let text = "topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 2 }
+        training = [{ tag = 'small', ranks = '4-19', collective = 'all-to-all', bytes = '8MiB', start = '100ms' },
+                    { ranks = '20-31', bytes = '128MiB' }]
         fluid_steps = 'long'";
-    let [fluid, sampled, packets] = [FLUID, SAMPLED, &[]]
-        .map(|it| run_under("hpcc", text, it).metrics.get(BusBandwidth).unwrap());
+    let key = &fabric_measure::MetricKey::of_load("small", CollectiveTime);
+    let [fluid, sampled, packets] =
+        [FLUID, SAMPLED, &[]].map(|it| run_under("hpcc", text, it).metrics.get(key).unwrap());
     assert!(
-        2.0 * (sampled - packets).abs() < (fluid - packets).abs(),
+        10.0 * (sampled - packets).abs() < (fluid - packets).abs(),
         "{fluid} and {sampled} for {packets}"
     );
 }

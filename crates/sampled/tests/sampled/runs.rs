@@ -145,14 +145,10 @@ fn the_intervals_meet_the_range_of_the_packet_runs() {
         let [low, high] = source.interval.unwrap().map(|it| it.0);
         let figures = exact.each_ref().map(|run| run.metrics.get(metric).unwrap());
         assert_eq!(source.basis, Engine::Sampled);
-        // Two unlucky cuts cost DCQCN just under 450 µs, either way.
-        let is_of_luck = source.unbounded.as_ref().is_some_and(|it| it.contains("marked"));
-        let is_narrow = if metric == Metric::ReadP99 && is_of_luck {
-            let own = sampled.sampling().estimates["read_p99"];
-            high <= 2.0 * own.low && low >= own.low.min(own.figure - 450e3)
-        } else {
-            high <= 2.0 * low
-        };
+        // So few reads can meet the deepest queue of another load, or miss it.
+        let queue_ns = sampled.summary.estimation.as_ref().unwrap().longest_queueing_ns as f64;
+        let luck = if metric == Metric::ReadP99 { queue_ns } else { 0.0 };
+        let is_narrow = high - luck <= 2.0 * (low + luck);
         assert!(
             figures.iter().any(|&it| it >= low)
                 && figures.iter().any(|&it| it <= high)
