@@ -41,6 +41,15 @@ pub(super) fn find(evidence: &Evidence<'_>, gaps: &mut Gaps) {
     let (fabric, settings) = (&experiment.fabric, &experiment.fabric.settings);
     uneven_spraying(evidence, gaps);
     bit_errors(evidence, gaps);
+    let slows_traffic = |it: &Fault| {
+        matches!(it.kind, FaultKind::SlowLink { peer, .. } if [it.node, peer].iter().all(|it| usage.busy_nodes.contains(it)))
+            && it.from < last_end(evidence)
+    };
+    gaps.add_if(
+        fabric.needs.telemetry && fabric.faults.iter().any(slows_traffic),
+        "telemetry does not show that a link is slow, so single packets in its queue decide the senders' rates",
+        ANY_SPEED,
+    );
     let is_astray =
         gaps.0.iter().any(|it| it.tags.is_empty() && it.effects.contains(&Effect::Worse));
     let meter = evidence.meter.filter(|it| !is_astray && !has_valleys(it, fabric));
@@ -273,7 +282,7 @@ fn bit_errors(Evidence { experiment, usage, meter, .. }: &Evidence<'_>, gaps: &m
 fn uneven_spraying(evidence: &Evidence<'_>, gaps: &mut Gaps) {
     let Evidence { experiment, usage, .. } = *evidence;
     let faults = experiment.fabric.faults.iter();
-    let of_links = faults.filter(|it| it.kind.links().is_some() && it.from < usage.end);
+    let of_links = faults.filter(|it| takes_capacity(it, usage.end));
     let span_of = |it: &Fault| Span { from: it.from, until: it.until };
     let is_partial = |fault: &&Fault| !matches!(fault.kind, FaultKind::LinkDown { port: None, .. });
     let mut uneven = Vec::from_iter(of_links.clone().filter(is_partial).map(span_of));
@@ -300,10 +309,20 @@ fn uneven_spraying(evidence: &Evidence<'_>, gaps: &mut Gaps) {
     }
 }
 
+/// Returns whether a `fault` cuts or slows some links between two neighbours before the `end`.
+fn takes_capacity(fault: &Fault, end: Time) -> bool {
+    matches!(fault.kind, FaultKind::LinkDown { .. } | FaultKind::SlowLink { .. })
+        && fault.from < end
+}
+
 /// Returns the sum of the two largest shares of a switch's uplinks that faults of links strike before the `end`.
 fn share_of_uplinks_struck(Fabric { topology, faults, .. }: &Fabric, end: Time) -> f64 {
-    let of_links =
-        || faults.iter().filter(|it| it.from < end).filter_map(|it| Some((it, it.kind.links()?.0)));
+    let of_links = || {
+        faults
+            .iter()
+            .filter(|it| takes_capacity(it, end))
+            .filter_map(|it| Some((it, it.kind.links()?.0)))
+    };
     let ends = of_links().flat_map(|(fault, peer)| [fault.node, peer]).unique();
     let ends = ends.filter(|&it| !topology.is_host(it));
     let share = |node| {

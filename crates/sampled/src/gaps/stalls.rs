@@ -14,6 +14,9 @@ use crate::survey::Operation;
 /// An interval allows for whatever is more likely than this. The chances are estimated on the high side.
 pub(super) const MAX_CHANCE: f32 = 0.02;
 
+/// The same for a loop, which ends when the routes have converged.
+const MAX_CHANCE_OF_LOOP: f32 = 0.1;
+
 /// What one change of links can do.
 pub(super) struct Hazard<'a> {
     /// While routes can be stale.
@@ -69,7 +72,8 @@ impl Tally {
     fn add(&mut self, hazard: &Hazard<'_>, (chances, was_held): ([f32; 2], bool), rto: Duration) {
         let [times_out, loops] = [0, 1].map(|kind| {
             self.chances[kind] += chances[kind];
-            let is_likely = self.is_astray || self.chances[kind] >= MAX_CHANCE;
+            let is_likely =
+                self.is_astray || self.chances[kind] >= [MAX_CHANCE, MAX_CHANCE_OF_LOOP][kind];
             let applies = is_likely && [hazard.loses_packets, hazard.changes_routes][kind];
             if applies {
                 self.chances[kind] = 0.0;

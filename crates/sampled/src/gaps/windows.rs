@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use fabric_fluid::Signals;
 use fabric_measure::Metric;
 use fabric_model::ids::NodeId;
+use fabric_model::settings::Recovery;
 use fabric_model::units::Time;
 use fabric_records::Effect;
 
@@ -24,6 +25,10 @@ const MAX_DISAGREEMENT: f64 = 1.25;
 /// Windows answer for some traffic only if they have had this share of it, and agree on all but the next share of that.
 const MIN_SHARE_TESTED: f64 = 0.002;
 const MAX_SHARE_DISAGREEING: f64 = 0.25;
+
+/// Selective repeat resends single packets that are only late, and waits for none of them. That does no harm up to this
+/// many for each transmission.
+const MAX_SHARE_RESENT: f64 = 0.002;
 
 /// Returns the parts that wait for a timeout at the end of a window which has had the instant `at`.
 pub(super) fn waiting_after(at: Time, samples: &[&Sample]) -> BTreeSet<Part> {
@@ -121,8 +126,11 @@ pub(super) fn find(evidence: &Evidence<'_>, gaps: &mut Gaps) {
         "windows had pauses where the fluid model had none",
         &[Effect::Luck { ns }, Effect::Pauses],
     );
+    let harmless =
+        if fabric.settings.nic.recovery == Recovery::GoBackN { 0.0 } else { MAX_SHARE_RESENT };
     gaps.add_if(
-        packets().any(|it| it.resent_packets > 0) && fluid.lost_packets == 0,
+        packets().any(|it| it.resent_packets as f64 > harmless * it.transmissions as f64)
+            && fluid.lost_packets == 0,
         "packets were resent in windows in which the fluid model lost none",
         ANY_SPEED,
     );

@@ -156,3 +156,18 @@ fn bit_errors_leave_open_only_the_load_that_may_lose_a_last_packet() {
     assert!(high(&some, "far", IterationTime) < 21e6);
     assert_eq!(high(&many, "far", IterationTime), f64::INFINITY);
 }
+
+#[test]
+fn a_slow_link_that_telemetry_does_not_show_leaves_times_open() {
+    let text = "seed = 910
+        topology = { kind = 'clos', hosts_per_leaf = 4, leaves = 4, spines = 2, leaf_uplinks = 4 }
+        reads = [{ servers = '4-15', clients = '0,1', zipf = 1.5, fan_in = 4, bytes = '128KiB', count = 60, within = '2ms' }]
+        switch.buffer = '4MB'
+        training = [{ ranks = '2,6,10,14', bytes = '512KiB', iterations = 10, compute = '100us' }]
+        faults = [{ kind = 'slow_link', a = 'leaf-1', b = 'spine-1', at = '422us', rate = '10Gbps' }]";
+    let exact = run_under("hpcc", text, &[]).metrics.get(CollectiveTime).unwrap();
+    for engine in [FLUID, SAMPLED] {
+        let [low, high] = interval(&run_under("hpcc", text, engine), CollectiveTime);
+        assert!((low..=high).contains(&exact), "{engine:?}: {low} to {high} for {exact}");
+    }
+}
