@@ -1,7 +1,7 @@
 //! How large a run will be, how long it will take, and how much memory it will need.
 //!
 //! The costs here were fitted to runs of a release build, including their reports.
-//! `journal/293-estimates-for-three-engines.md` has their errors.
+//! `journal/293-estimates-for-three-engines.md` has their errors, and journal 1143 those of the packet engine.
 
 use fabric_engine::MemoryNeeds;
 use fabric_measure::units::{Bytes, Plain};
@@ -10,9 +10,9 @@ use fabric_model::{Census, Experiment};
 
 use crate::table::table;
 
-const SECONDS_PER_DATA_TRANSMISSION: f64 = 70e-9;
+const SECONDS_PER_DATA_TRANSMISSION: f64 = 65e-9;
 const SECONDS_PER_ACK_TRANSMISSION: f64 = 110e-9;
-const SECONDS_PER_MESSAGE: f64 = 6e-6;
+const SECONDS_PER_MESSAGE: f64 = 3.5e-6;
 const SECONDS_PER_QUEUE_PAIR: f64 = 10e-6;
 const SECONDS_PER_PORT: f64 = 4e-6;
 
@@ -179,12 +179,12 @@ mod tests {
         assert!(seconds(&["until=250us"]) < whole / 100.0);
     }
 
-    /// Journal 293 has the runs' CPU seconds, and journal 750 their peaks in megabytes.
+    /// Journals 293 and 1143 have the runs' CPU seconds, and journal 750 their peaks in megabytes.
     #[test]
     fn each_engines_time_and_memory_are_near_what_was_measured() {
         for (name, engine, seconds, megabytes) in [
-            ("rails", "packet", 2.5, 178.0),
-            ("kestrel-pinned", "packet", 42.0, 408.0),
+            ("rails", "packet", 2.2, 178.0),
+            ("kestrel-pinned", "packet", 34.9, 408.0),
             ("kestrel-pinned", "fluid", 12.0, 161.0),
             ("kestrel-lean", "fluid", 3.1, 130.0),
             ("llama-70b", "fluid", 78.0, 568.0),
