@@ -98,7 +98,11 @@ mod tests {
     fn messages_that_are_only_counted_have_no_rows() {
         let unlisted_failures = [("a".to_owned(), 20)].into();
         let mut summary = Summary {
-            condensed: Some(Condensed { slices: 300, unlisted_failures, ..Condensed::default() }),
+            condensed: Some(Box::new(Condensed {
+                slices: 300,
+                unlisted_failures,
+                ..Condensed::default()
+            })),
             unlisted_messages: [("a".to_owned(), 4000)].into(),
             ..Summary::default()
         };
