@@ -129,6 +129,11 @@ impl Header {
         self.flow
     }
 
+    #[inline(always)]
+    pub fn qp(self) -> QpId {
+        QpId((self.rest >> QP_SHIFT) as u32)
+    }
+
     /// See [`Packet::frame`].
     #[inline(always)]
     pub fn frame(self) -> Bytes {

@@ -75,18 +75,34 @@ pub(crate) fn prefetch_beyond<T>(list: &[T], items: usize) {
     prefetch_line(list.as_ptr_range().end.wrapping_add(items).cast());
 }
 
+/// Starts loading the first cache line of `value`, if there is one, into the first-level cache. That suits what is
+/// needed within a few hundred instructions, and is probably in the second level already.
+#[inline(always)]
+pub(crate) fn prefetch_soon<T>(value: Option<&T>) {
+    prefetch_line_into::<true>(value.map_or(std::ptr::null(), std::ptr::from_ref).cast());
+}
+
 /// Prefetches one cache line into the second-level cache. Zen 4 drops prefetches into the first level once about 24
 /// are under way, and the engine asks for more at a time. `journal/1121-prefetches-that-are-dropped.md` has the measurements.
+#[inline(always)]
+fn prefetch_line(address: *const u8) {
+    prefetch_line_into::<false>(address);
+}
+
 #[cfg(all(target_arch = "x86_64", not(miri)))]
 #[expect(unsafe_code, reason = "stable Rust has no safe prefetch")]
 #[inline(always)]
-fn prefetch_line(address: *const u8) {
-    // SAFETY: every x86-64 processor has this instruction. It is a hint, which
-    // changes nothing that the program can see and cannot fault, whatever the address.
+fn prefetch_line_into<const FIRST_LEVEL: bool>(address: *const u8) {
+    // SAFETY: every x86-64 processor since 2006 has these instructions or ignores them. They are hints, which
+    // change nothing that the program can see and cannot fault, whatever the address.
     unsafe {
-        std::arch::asm!("prefetcht2 [{}]", in(reg) address, options(nostack, preserves_flags, readonly));
+        if FIRST_LEVEL {
+            std::arch::asm!("prefetchw [{}]", in(reg) address, options(nostack, preserves_flags, readonly));
+        } else {
+            std::arch::asm!("prefetcht2 [{}]", in(reg) address, options(nostack, preserves_flags, readonly));
+        }
     }
 }
 
 #[cfg(any(not(target_arch = "x86_64"), miri))]
-fn prefetch_line(_: *const u8) {}
+fn prefetch_line_into<const FIRST_LEVEL: bool>(_: *const u8) {}

@@ -68,23 +68,6 @@ impl Telemetry {
         (self.inline[0], self.count) = (hop, 1);
     }
 
-    /// Overwrites this header with `other`. It is faster than `clone`, and usually allocates
-    /// nothing.
-    #[inline]
-    pub fn copy_from(&mut self, other: &Self) {
-        self.path = other.path;
-        self.pint_code = other.pint_code;
-        self.count = other.count;
-        // Only the slots in use are copied, so that a short path touches only one cache line.
-        match other.hops() {
-            [] => {}
-            [only] => self.inline[0] = *only,
-            [_, _] | [_, _, _] => self.inline[..3].copy_from_slice(&other.inline[..3]),
-            hops if hops.len() <= INLINE_HOPS => self.inline = other.inline,
-            _ => self.on_heap.clone_from(&other.on_heap),
-        }
-    }
-
     #[inline(always)]
     pub(crate) fn has_inline_slot(&self) -> bool {
         usize::from(self.count) < INLINE_HOPS
@@ -154,13 +137,12 @@ mod tests {
     }
 
     #[test]
-    fn paths_of_any_length_are_kept_and_copied_whatever_was_there_before() {
-        let (mut reused, mut copy) = (Telemetry::default(), Telemetry::default());
+    fn paths_of_any_length_are_kept_whatever_was_there_before() {
+        let mut reused = Telemetry::default();
         for count in [0, 5, 9, 6, 1, 7] {
             reused.clear();
             hops(count).into_iter().for_each(|hop| reused.push(hop));
-            copy.copy_from(&reused);
-            assert_eq!((reused.hops(), copy.hops()), (&hops(count)[..], &hops(count)[..]));
+            assert_eq!(reused.hops(), hops(count));
         }
     }
 }

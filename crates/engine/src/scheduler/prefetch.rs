@@ -38,6 +38,9 @@ impl Scheduler<'_> {
             if let Some(index) = host(2) {
                 self.first_entries(index).iter().for_each(InboxEntry::prefetch);
             }
+            if let Some(index) = host(4).filter(|_| self.fabric.needs.telemetry) {
+                Node::prefetch_echoed_int(self.first_entries(index));
+            }
             return;
         }
         if let Some(index) = host(0) {

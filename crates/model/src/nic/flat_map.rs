@@ -103,6 +103,14 @@ impl<K: Key, V: Default> FlatMap<K, V> {
         }
     }
 
+    /// Does likewise for a `key` that is about to be looked up.
+    #[inline(always)]
+    pub fn prefetch_soon(&self, key: K) {
+        if let slot @ Some(_) = self.slots.get(self.home_of(key.to_word())) {
+            crate::prefetch::prefetch_soon(slot);
+        }
+    }
+
     /// Returns the index at which the search for `key` begins.
     #[inline(always)]
     fn home_of(&self, key: u64) -> usize {

@@ -42,8 +42,8 @@ pub struct Forecast {
     finishing: u64,
     /// The least TTL of a reply.
     least_ttl: u8,
-    /// A bit for each listed QP, by its id modulo 64.
-    listed: u64,
+    /// A bit for each listed QP, by its id modulo 512.
+    listed: [u64; 8],
 }
 
 impl Default for Forecast {
@@ -58,7 +58,7 @@ impl Default for Forecast {
             whole: 0,
             finishing: 0,
             least_ttl: 0,
-            listed: 0,
+            listed: [0; 8],
         }
     }
 }
@@ -81,7 +81,7 @@ impl Forecast {
             replies = replies << 1 | u128::from(!entry.header().is_data());
         }
         (self.due, self.replies, self.endings) = (due, replies, 0);
-        (self.count, self.listed, self.least_ttl) = (0, 0, Packet::INITIAL_TTL);
+        (self.count, self.listed, self.least_ttl) = (0, [0; 8], Packet::INITIAL_TTL);
     }
 
     /// Returns whether a packet ends a message, or answers one that does.
@@ -93,11 +93,12 @@ impl Forecast {
     /// Lists a QP. Whether it is listed already cannot be predicted, so this does not branch.
     #[inline(always)]
     fn add(&mut self, id: QpId) {
-        let bit = 1 << (id.0 % u64::BITS);
-        let is_new = (self.listed & bit == 0) & (self.count < MAX_QPS - 1);
+        let (word, bit) =
+            (&mut self.listed[(id.0 / u64::BITS % 8) as usize], 1 << (id.0 % u64::BITS));
+        let is_new = (*word & bit == 0) & (self.count < MAX_QPS - 1);
         self.qps[self.count % MAX_QPS] = id.0;
         self.count += usize::from(is_new);
-        self.listed |= bit;
+        *word |= bit;
     }
 }
 

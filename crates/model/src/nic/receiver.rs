@@ -256,6 +256,12 @@ impl Receiver {
         self.qps.prefetch((data.src, data.qp));
     }
 
+    /// Does likewise for a packet of `qp` that is about to be handled.
+    #[inline(always)]
+    pub fn prefetch_soon(&self, qp: RemoteQp) {
+        self.qps.prefetch_soon(qp);
+    }
+
     /// Prefetches what the delivery of a message needs.
     #[inline(always)]
     pub fn prefetch_completion(&self) {

@@ -21,7 +21,11 @@ use crate::context::Context;
 use crate::ids::PortId;
 use crate::inboxes::InboxEntry;
 use crate::packet::{Kind, Packet};
+use crate::prefetch::prefetch_soon;
 use crate::units::{Duration, Time};
+
+/// A packet, and the state of its receiver, are brought into the first-level cache this many packets before their turn.
+const PACKETS_AHEAD: usize = 3;
 
 /// The part of a host's inbox that the loop may handle, and the time until which it may run timers.
 pub(crate) struct Stretch<'a, 'b> {
@@ -173,6 +177,10 @@ impl Routine<'_> {
                 cold_path();
                 stretch.until = at;
                 return None;
+            }
+            if let Some(coming) = stretch.entries.get(PACKETS_AHEAD) {
+                prefetch_soon(coming.packet());
+                self.receiver.prefetch_soon((coming.header().flow().src(), coming.header().qp()));
             }
             let mut packet = stretch.entries.split_off_first_mut()?.take_packet();
             let cx = &mut Context { now: at, out: cx.out, ..*cx };

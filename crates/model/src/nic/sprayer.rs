@@ -127,7 +127,7 @@ impl Sprayer {
         };
         for index in 0..sprayer.ports.len() {
             let port = sprayer.ports[index].port;
-            sprayer.ports[index].slack = sprayer.slack(port, cx.fabric.full_frame(), cx);
+            sprayer.ports[index].slack = sprayer.work_out_slack(port, cx.fabric.full_frame(), cx);
         }
         Some(sprayer)
     }
@@ -154,6 +154,13 @@ impl Sprayer {
 
     /// Returns how much longer a `frame` takes on `port` than at the rate of all the QP's ports together.
     pub fn slack(&self, port: PortId, frame: Bytes, cx: &Context<'_>) -> Duration {
+        match &self.ports[self.index_of(port)] {
+            own if own.port == port && frame == cx.fabric.full_frame() => own.slack,
+            _ => self.work_out_slack(port, frame, cx),
+        }
+    }
+
+    fn work_out_slack(&self, port: PortId, frame: Bytes, cx: &Context<'_>) -> Duration {
         let time_at = |rate: Rate| cx.fabric.settings.packet.time_on_link(frame, rate.byte_time());
         let own = cx.fabric.topology.ports(cx.node)[port.index()].cable.rate;
         self.line_rate(cx).map_or(Duration::ZERO, |all| time_at(own).saturating_sub(time_at(all)))

@@ -45,6 +45,15 @@ impl Node {
             prefetch_step(host, step, run, forecast, fabric);
         }
     }
+
+    /// Starts loading the INT that the replies in an `inbox` echo, for a host whose own state is in the cache. The
+    /// packets themselves must have been prefetched.
+    #[inline(always)]
+    pub fn prefetch_echoed_int(inbox: &[InboxEntry]) {
+        for entry in inbox.iter().filter(|it| !it.header().is_data()) {
+            entry.packet().map(|reply| reply.prefetch_echoed_int(entry.header().ttl()));
+        }
+    }
 }
 
 #[inline(always)]

@@ -174,3 +174,37 @@ pub(super) mod trace {
         ack_on_path(flow, number, 1, hops)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::trace::hop;
+    use super::*;
+
+    #[test]
+    fn each_hop_of_a_path_of_any_length_is_compared_with_its_own_last_sample() {
+        let (mut load, mut micros) = (PathLoad::full(), 0);
+        for count in [5, 9, 6, 1, 7] {
+            let mut next = || {
+                micros += 1;
+                Telemetry::new(
+                    count as u32,
+                    0,
+                    &Vec::from_iter((0..count).map(|it| hop(micros, it, 0))),
+                )
+            };
+            load.change_path(&next(), |_| 1.0);
+            for _ in 0..2 {
+                let compared = std::cell::Cell::new(0);
+                load.update(&next(), Duration::from_micros(10), |hop, earlier| {
+                    assert_eq!(
+                        (earlier.at + Duration::from_micros(1), earlier.sent),
+                        (hop.at, hop.sent)
+                    );
+                    compared.set(compared.get() + 1);
+                    1.0
+                });
+                assert_eq!(compared.get(), count);
+            }
+        }
+    }
+}

@@ -154,10 +154,11 @@ impl QueuePair {
             return self.schedule(tx_ports, pacing_timers, cx);
         };
         if sprays {
-            let sprayer = self.sprayer.as_deref();
-            match sprayer
-                .and_then(|it| it.choose_of_two(self.attrs.priority, ready_at, tx_ports, cx.now))
-            {
+            let choice = match &self.sprayer {
+                Some(it) => it.choose_of_two(self.attrs.priority, ready_at, tx_ports, cx.now),
+                None => None,
+            };
+            match choice {
                 Some(port) => self.attrs.port = port,
                 None => self.take_best_port(ready_at, tx_ports, cx),
             }
