@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::descriptor::{Descriptor, Header};
 use crate::ids::{NodeId, PortId};
 use crate::packet::{Arrival, Frame, Packet};
-use crate::prefetch::{prefetch_beyond, prefetch_optional, prefetch_parts};
+use crate::prefetch::{CACHE_LINE, prefetch_beyond, prefetch_optional, prefetch_parts};
 use crate::units::{Duration, Time};
 pub use sorter::Sorter;
 pub(crate) use sorter::{Key, Origin};
@@ -236,12 +236,15 @@ impl Inboxes {
         Ok(())
     }
 
-    /// Starts loading the place at which a packet for an `address` will be put after so many `others`.
+    /// Starts loading the place of the packets for an `address` that will have these numbers of `others` before them.
     #[inline(always)]
-    pub(crate) fn prefetch_end(&self, Address(address): Address, others: usize) {
+    pub(crate) fn prefetch_end(&self, Address(address): Address, others: Range<usize>) {
         let number = self.inbox_of.get((address & NODE_MASK) as usize);
         if let Some(inbox) = number.and_then(|&it| self.all.get(it as usize)) {
-            prefetch_beyond(&inbox.entries, others);
+            let per_line = CACHE_LINE / size_of::<InboxEntry>();
+            for line in 0..others.len().div_ceil(per_line) {
+                prefetch_beyond(&inbox.entries, others.start + line * per_line);
+            }
         }
     }
 

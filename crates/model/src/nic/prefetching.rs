@@ -269,7 +269,9 @@ impl Nic {
     fn for_each_data_packet(&self, inbox: &[InboxEntry], forecast: &Forecast, step: usize) {
         let due = inbox.get(..forecast.due).unwrap_or_default();
         for_each_of(!forecast.replies, due, |entry, _| {
-            entry.packet().map(|data| self.receiver.prefetch_options(data, step));
+            if let Some(data) = entry.packet() {
+                self.receiver.prefetch_options(data, step);
+            }
         });
     }
 }

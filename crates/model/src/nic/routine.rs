@@ -173,7 +173,7 @@ impl Routine<'_> {
             let entry = stretch.first_due()?;
             let (at, id) = (entry.at(stretch.base), entry.port());
             let tx_port = &mut self.tx.tx_ports[self.index_of(id)];
-            if !tx_port.link.accepts_every_arrival(at) {
+            if !tx_port.link.try_accept(entry.header(), at, cx) {
                 cold_path();
                 stretch.until = at;
                 return None;
@@ -184,7 +184,6 @@ impl Routine<'_> {
             }
             let mut packet = stretch.entries.split_off_first_mut()?.take_packet();
             let cx = &mut Context { now: at, out: cx.out, ..*cx };
-            tx_port.link.count_arrival(&packet, cx);
             let task = match packet.kind {
                 _ if packet.ext.is_some() => Task::Decline,
                 Kind::Data => match self.receiver.try_fast_path(&mut packet, tx_port, cx) {

@@ -367,7 +367,7 @@ impl Scoreboard {
     #[inline(always)]
     pub fn prefetch_oldest(&self) {
         for index in [0, 2, 4, 7, 9, self.first_copies_from as usize + 2] {
-            self.packets.get(index).map(|packet| prefetch(&packet.offset));
+            self.packets.get(index).map(|packet| &packet.offset).map(prefetch);
         }
     }
 

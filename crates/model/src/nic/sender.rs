@@ -431,11 +431,11 @@ impl Sender {
             qp.note_change(&mut self.unchecked);
             let packet = qp.continue_burst(cx);
             link.send(Descriptor::new(packet, |it| cx.out.packet_pool.allocate(it, telemetry)), cx);
-            link.prefetch_leafs_inbox(cx);
             cx.now = link.free_at();
             packets += 1;
             true
         });
+        link.prefetch_leafs_inbox(packets as usize, cx);
         self.counters.new_payload += cx.fabric.settings.packet.payload * packets;
     }
 

@@ -51,7 +51,9 @@ impl Node {
     #[inline(always)]
     pub fn prefetch_echoed_int(inbox: &[InboxEntry]) {
         for entry in inbox.iter().filter(|it| !it.header().is_data()) {
-            entry.packet().map(|reply| reply.prefetch_echoed_int(entry.header().ttl()));
+            if let Some(reply) = entry.packet() {
+                reply.prefetch_echoed_int(entry.header().ttl());
+            }
         }
     }
 }

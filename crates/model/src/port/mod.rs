@@ -432,14 +432,14 @@ impl Port {
     /// Starts loading the place in the peer's inbox at which the next packet will be put.
     #[inline(always)]
     pub fn prefetch_peers_inbox(&self, cx: &Context<'_>) {
-        cx.out.inboxes.prefetch_end(self.peer, 0);
+        cx.out.inboxes.prefetch_end(self.peer, 0..1);
     }
 
-    /// Does likewise for a packet that is well ahead. A leaf's inbox is filled by one host after another, each of
+    /// Does likewise for so many `packets` that are well ahead. A leaf's inbox is filled by one host after another, each of
     /// which sends its packets far sooner than memory can answer.
     #[inline(always)]
-    pub fn prefetch_leafs_inbox(&self, cx: &Context<'_>) {
-        cx.out.inboxes.prefetch_end(self.peer, 24);
+    pub fn prefetch_leafs_inbox(&self, packets: usize, cx: &Context<'_>) {
+        cx.out.inboxes.prefetch_end(self.peer, 24..24 + packets);
     }
 
     /// Has `packet` reach the peer `at` this time.
@@ -480,14 +480,24 @@ impl Port {
         if !self.accepts_every_arrival(cx.now) {
             return self.accept_packet_in_trouble(packet, cx);
         }
-        self.count_arrival(packet, cx);
+        self.count_received(packet.priority, cx.fabric.settings.packet.on_wire(packet.frame()));
         true
     }
 
-    /// Does as [`Self::accept_packet`], while the port [`Self::accepts_every_arrival`].
+    /// Does as [`Self::accept_packet`] for a packet that arrives `at` this time, if the port
+    /// [`Self::accepts_every_arrival`]. Otherwise this does nothing, and returns false.
     #[inline(always)]
-    pub fn count_arrival(&mut self, packet: &Packet, cx: &Context<'_>) {
-        self.count_received(packet.priority, cx.fabric.settings.packet.on_wire(packet.frame()));
+    pub fn try_accept(&mut self, packet: Header, at: Time, cx: &Context<'_>) -> bool {
+        let on_wire = cx.fabric.settings.packet.on_wire(packet.frame());
+        if self.is_plain_for(packet.class()) {
+            self.count_plain_arrival(on_wire);
+        } else if self.accepts_every_arrival(at) {
+            std::hint::cold_path();
+            self.count_received(packet.priority(), on_wire);
+        } else {
+            return false;
+        }
+        true
     }
 
     /// Does as [`Self::accept_packet`], and usually does not touch the packet.

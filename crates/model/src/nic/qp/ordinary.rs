@@ -88,7 +88,7 @@ impl QueuePair {
             let tx_port = &mut tx_ports[self.attrs.port.index()];
             self.send_rtt_probe_if_asked(tx_port, cx);
             tx_port.link.send(packet, cx);
-            tx_port.link.prefetch_leafs_inbox(cx);
+            tx_port.link.prefetch_leafs_inbox(1, cx);
             self.schedule_ordinarily::<SELECTIVE>(tx_ports, pacing_timers, cx);
             if !SELECTIVE && cx.fabric.ack_interval > 1 {
                 self.plan_burst(tx_ports, cx);
