@@ -205,10 +205,12 @@ impl GrantScheduler {
     /// grant that repeats the credit given so far. That replaces a grant that was lost, and shows
     /// that this host is alive.
     pub fn on_demand(&mut self, port: PortId, packet: &Packet, now: Time) -> Option<Grant> {
+        // A reply names a QP of this host, and its sender may have one with the same id.
+        if !matches!(packet.kind, Kind::Data | Kind::Trimmed | Kind::Request) {
+            return None;
+        }
         let peer = (packet.src, packet.qp);
-        let of_selective_ack = (packet.early != [0; 4]).then(CreditDemand::default);
-        let demand = packet.ext.as_ref().map(|ext| ext.demand).or(of_selective_ack)?;
-        self.record_demand(peer, port, packet.entropy, demand, now);
+        self.record_demand(peer, port, packet.entropy, packet.ext.as_ref()?.demand, now);
         // The sender of a trimmed packet needs credit to resend it, and has not asked for that.
         if packet.kind == Kind::Trimmed && self.max_unasked.is_some() {
             self.give_turn(peer, now);
@@ -381,6 +383,7 @@ impl Grant {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::node_tests::harness::packet;
 
     /// Returns the scheduler of a host with two links. On each, a full grant of 4,000 bytes takes 4
     /// µs.
@@ -417,6 +420,21 @@ mod tests {
         ask(&mut scheduler, 0, (1, 0), 0, 5000);
         ask(&mut scheduler, 0, (2, 0), 0, 8000);
         assert_eq!(drain(&mut scheduler), [(0, 1, 4000), (4, 2, 4000), (8, 1, 5000), (9, 2, 8000)]);
+    }
+
+    #[test]
+    fn a_reply_to_this_hosts_qp_does_not_move_the_grants_of_the_peers_qp_with_the_same_id() {
+        for kind in [Kind::Ack, Kind::Nak, Kind::TrimNack] {
+            let mut scheduler = receiver();
+            ask(&mut scheduler, 0, (1, 0), 0, 8000);
+            let reply = Packet { entropy: 7, ext: Some(Box::default()), ..packet(kind, (1, 0), 0) };
+            assert!(scheduler.on_demand(PortId(1), &reply, Time::ZERO).is_none());
+            let grant = scheduler.take_due(Time::ZERO).unwrap();
+            assert_eq!(
+                (grant.peer, grant.port, grant.entropy),
+                ((reply.src, reply.qp), PortId(0), 0)
+            );
+        }
     }
 
     #[test]

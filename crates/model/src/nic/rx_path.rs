@@ -41,7 +41,6 @@ impl Nic {
             return None;
         }
         if let Some(grant_scheduler) = &mut self.grant_scheduler
-            && packet.kind != Kind::TrimNack
             && !matches!(packet.probe(), Some(QpProbe::Path | QpProbe::Plane))
         {
             let response = grant_scheduler.on_demand(port, &packet, cx.now);
