@@ -3,7 +3,7 @@
 ## The problem
 
 Hosts took 40 to 50% of the packet engine's time: 60 to 190 ns for each transmission (tx), against a floor of about 12 ([1032](1032-a-nic-that-sends-in-one-loop.md)). Only DCQCN had a short path.
-The goal was twice the time of the prototype's hosts. **It is missed.** Hosts now take 0.6 to 0.8 of their time, which is 2.5 to 2.9 times the prototype's.
+The goal was twice the time of the prototype's hosts. **It is missed.** Hosts now take 0.57 to 0.82 of the time that they took. On the hall's rings that is 2.5 to 2.9 times the prototype's, and it was 3.5 to 5.2.
 
 ## Method
 
@@ -13,7 +13,7 @@ The hall's slices were stopped after 80 to 700 µs, so opening QPs counts for mo
 
 ## The roofline
 
-The prototype's hosts take about 150 instructions for each tx under HPCC and 135 with spraying. Ours took 490 and 480, and 810 under trimming with NSCC and REPS, which the prototype lacks.
+The prototype's hosts take 86 instructions for each tx of the rings under DCQCN, 161 under HPCC and 133 with spraying. On a smaller fabric ours took 276, 492 and 482, and 810 under trimming with NSCC and REPS, which the prototype lacks.
 I set a budget of 700 instructions for an HPCC packet with its ACK, which took about 2,200, and of 100 for a packet of a burst, which took 330.
 
 Memory sets a second floor. A prefetched line that misses the second-level cache cost 5 to 14 ns on this busy machine. A host of Kestrel sends three packets in a window, and touches 17 such lines for them. That alone is 10 to 29 ns for each tx.
@@ -31,7 +31,9 @@ Memory sets a second floor. A prefetched line that misses the second-level cache
 - **HPCC remembers 24 bytes of each hop,** next to its window, and compares and replaces them in one pass.
 - **Prefetching** lists each QP once, loads only the lines that its state calls for, and goes to the second level ([1121](1121-prefetches-that-are-dropped.md)).
 
-Every step kept the digests. One scenario that differed showed [a bug](bugs/a-reply-moves-the-grants-of-another-qp.md), whose fix is a commit of its own.
+One of the first 68 hostile scenarios of `scripts/same-results` differed, and showed [a bug](bugs/a-reply-moves-the-grants-of-another-qp.md), which was kept until a commit of its own.
+Of 90 scenarios after the third step none differed, but one ran out of time in three processes. Given more time it had the same digest, and the earlier build took as long.
+Of 113 more with the final build, three differed. They are of `credit` or `rccc` with selective repeat, and had the earlier digests just before that fix.
 
 ## What each step gains
 
@@ -62,6 +64,8 @@ A hint of the next message's QP, and a shorter way into the loop, gained nothing
 | `llama-slice` | 45 | 29 | |
 | `moe-slice` | 64 | 47 | |
 | 256 hosts to one, PFC alone | 191 | 156 | |
+
+The first three rows and the instructions are of the build before the last small change, which counts arrivals from their headers.
 
 | Instructions for each tx, by cachegrind | DCQCN | HPCC | Sprayed | Trimmed |
 |---|--:|--:|--:|--:|

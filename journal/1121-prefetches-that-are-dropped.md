@@ -27,7 +27,7 @@ All prefetches now go to the second level, except two that the NIC's loop issues
 | `kestrel-real`, HPCC | 87 | 75 | 74 |
 | `hall-rings`, trimmed | 123 | 105 | 101 |
 
-The switches' time changed by 3% or less.
+The switches' time changed by 4% or less.
 
 `prefetchw` had been chosen because a line that another core wrote last is otherwise requested twice. So both were also timed on two threads, in turn. The machine's noise is larger than any difference.
 

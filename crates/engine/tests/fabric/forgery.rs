@@ -147,8 +147,9 @@ fn an_impossible_checkpoint_is_ignored_though_its_hashes_are_right() {
     }
 }
 
-/// A packet's ECN mark, its AckReq bit, and the number of earlier packets that it acknowledges.
-const FLAGS: (bool, bool, u16) = (false, true, 0);
+/// A packet's ECN mark, its AckReq bit, the number of earlier packets that it acknowledges, and those that it
+/// acknowledges selectively.
+const FLAGS: (bool, bool, u16, [u16; 4]) = (false, true, 0, [0; 4]);
 
 /// Returns an arrival of `packet` at host 0, at a time of 5 µs.
 fn arrival(packet: impl Serialize) -> Arrival {
