@@ -242,10 +242,9 @@ impl<'a> FabricEvidence<'a> {
         let range = Range { low, high: high.min(1.0), ..Range::exactly(figure) };
         // Senders that recover together can cause pauses that the fluid model lacks, and no window then goes there.
         let is_untested = worst.is_none() && self.run.may_pause && self.run.has_lasting_rate_cuts();
-        // Parts of the worst operation set no upper end for the share of the whole, and a lower one only if they had pauses.
+        // Parts of the worst operation set neither end for the share of the whole.
         if is_untested || worst.is_some_and(|it| !is_seen(it)) {
-            let wide = self.run.with_fluid_interval(range, key);
-            return Range { low: if paused > 0.0 { range.low } else { wide.low }, ..wide };
+            return self.run.with_fluid_interval(range, key);
         }
         range
     }

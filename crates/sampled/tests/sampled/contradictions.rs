@@ -458,3 +458,19 @@ fn a_small_read_ends_when_the_long_message_ahead_of_it_does() {
         requirements.read_max = 'under 49us'";
     assert_held("hpcc-pint", text, ReadMax);
 }
+
+#[test]
+fn the_pauses_that_a_window_inherits_set_no_lower_end_for_the_share_of_a_job() {
+    let text = "seed = 745
+        topology = { kind = 'clos', hosts_per_leaf = 4, leaves = 6, spines = 3, leaf_uplinks = 3, rate = '100Gbps' }
+        switch.buffer = '16MB'
+        watchdog.bound = '100ms'
+        reads = [{ servers = '19,1,3,9,12,13,15,17,18,21,8,2,20,11,23', clients = '14', fan_in = 6, zipf = 1.2, bytes = '128KiB', count = 150, within = '4000us' }]
+        training = [{ ranks = '15,0,5,19', bytes = '2048KiB', iterations = 2, compute = '2000us' }]
+        faults = [{ kind = 'crash', a = 2, at = '1379us', for = '100us' }]
+        requirements.training.paused_share = 'under 26%'";
+    let key = fabric_measure::MetricKey::of_load("training", PausedShare);
+    let exact = run_under("dcqcn", text, &[]).metrics.get(key.clone()).unwrap();
+    let [low, high] = interval(&run_under("dcqcn", text, SAMPLED), key);
+    assert!((low..=high).contains(&exact), "{low} to {high} for {exact}");
+}
