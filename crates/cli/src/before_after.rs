@@ -138,7 +138,7 @@ fn simulate_the_rest(
     options: &Options,
 ) -> Result<[Side; 2]> {
     let scenarios = operands.map(|it| if let Operand::Scenario(it) = it { Some(it) } else { None });
-    let options = with_seeds(options, scenarios, known.iter().flatten().next())?;
+    let seeds = with_seeds(options, scenarios, known.iter().flatten().next())?;
     let labels = |side: usize| match (scenarios[side], &known[side]) {
         (Some(scenario), _) => BTreeSet::from_iter(scenario.schemes().iter().cloned()),
         (_, runs) => {
@@ -157,38 +157,48 @@ fn simulate_the_rest(
         let is_whole = shared.is_empty() || shared == labels(side);
         let scenario =
             if is_whole { scenario.clone() } else { scenario.with_schemes(shared.clone())? };
-        let mut options = options.clone();
-        options.out = options.out.map(|dir| dir.join(name));
-        Ok(Some((
-            ComparisonPlan::new(&scenario, &options)?,
-            format!("{} ({name})", scenario.name()),
-        )))
+        let plans = seeds.iter().cloned().map(|mut options| {
+            options.out = options.out.map(|dir| dir.join(name));
+            ComparisonPlan::new(&scenario, &options)
+        });
+        Ok(Some((plans.collect::<Result<Vec<_>>>()?, format!("{} ({name})", scenario.name()))))
     };
     let plans = [plan(0, "before")?, plan(1, "after")?];
-    let mut sides = known.into_iter().zip(plans).map(|(known, plan)| {
-        let Some((plan, name)) = plan else {
+    let mut sides = known.into_iter().zip(plans).map(|(known, plans)| -> Result<Side> {
+        let Some((plans, name)) = plans else {
             return Ok(known.expect("only a scenario is not read"));
         };
-        let simulated = plan.simulate()?;
-        simulated.ensure_complete()?;
-        let results = simulated.judge_unless(options.cancellation.stop_flag())?;
-        side_of(
-            &results,
-            if options.out.is_some() { results.dir().display().to_string() } else { name },
-        )
+        let mut side = Side { name, runs: Vec::new() };
+        for plan in plans {
+            let simulated = plan.simulate()?;
+            simulated.ensure_complete()?;
+            let results = simulated.judge_unless(options.cancellation.stop_flag())?;
+            // The results of a kept folder include its earlier runs.
+            if options.out.is_some() {
+                side = side_of(&results, results.dir().display().to_string())?;
+            } else {
+                side.runs.extend(side_of(&results, String::new())?.runs);
+            }
+        }
+        Ok(side)
     });
     let mut next = || sides.next().expect("there are two");
     Ok([next()?, next()?])
 }
 
-/// Gives both `scenarios` the same seeds, which by default are those of a side that is `known`.
+/// Gives both `scenarios` the same seeds, which by default are those of a side that is `known`. Options hold only
+/// consecutive seeds, so this returns them for each unbroken range.
 fn with_seeds(
     options: &Options,
     scenarios: [Option<&Scenario>; 2],
     known: Option<&Side>,
-) -> Result<Options> {
-    let Some(first) = scenarios.into_iter().flatten().next() else { return Ok(options.clone()) };
+) -> Result<Vec<Options>> {
+    let Some(first) = scenarios.into_iter().flatten().next() else { return Ok(Vec::new()) };
     let seeds = BTreeSet::from_iter(known.iter().flat_map(|it| &it.runs).map(|it| it.summary.seed));
+    if known.is_some() && options.first_seed.is_none() && options.seed_count.is_none() {
+        let of_range = |it: &[u64]| options.clone().seed(it[0]).seeds(it.len() as u64);
+        return Ok(Vec::from_iter(seeds).chunk_by(|a, b| b - a == 1).map(of_range).collect());
+    }
     let asked = scenarios.iter().flatten().filter_map(|it| match it.loaded.seed_count() {
         SeedCount::Fixed(count @ 2..) => Some(count),
         _ => None,
@@ -204,7 +214,7 @@ fn with_seeds(
         None => asked.max().unwrap_or(DEFAULT_SEEDS),
     };
     let seed = options.first_seed.or(seeds.first().copied()).unwrap_or(first.loaded.seed());
-    Ok(options.clone().seed(seed).seeds(count))
+    Ok(vec![options.clone().seed(seed).seeds(count)])
 }
 
 impl Compared {

@@ -114,6 +114,24 @@ fn a_scenario_runs_on_the_seeds_and_schemes_of_the_other_side() {
 }
 
 #[test]
+fn a_scenario_runs_on_the_seeds_of_the_other_side_even_if_they_are_not_consecutive() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    for seeds in ["--seed 2 --seeds 2", "--seed 900"] {
+        test_dir.call(&format!("run scenario.toml --scheme hpcc {seeds} --out o")).exits(0);
+    }
+    let paired =
+        json!({ "paired": true, "before": [2, 3, 900], "after": [2, 3, 900], "unused": 0 });
+    for flags in ["--out c", "--out c --resume"] {
+        let all = compared(&test_dir, &format!("o scenario.toml {flags}"));
+        assert_eq!(all["schemes"][0]["seeds"], paired);
+    }
+    let scenario: fabric_bench::Scenario = INCAST.parse().unwrap();
+    let options = fabric_bench::Options::new();
+    let unkept = fabric_bench::compare(test_dir.path("o").as_path(), &scenario, &options).unwrap();
+    assert_eq!(json!(unkept.differences().schemes[0].seeds), paired);
+}
+
+#[test]
 fn other_seeds_of_one_scenario_are_not_paired_and_show_no_change() {
     let test_dir = TestDir::new();
     for (out, seed) in [("a", 1), ("b", 5)] {
