@@ -12,7 +12,7 @@ use fabric_bench::{Metric, Requirement, Run, ScenarioBuilder, SoFar, Status};
 use fabric_engine::{Observer, Placement, RunControl, RunOutput};
 use fabric_model::record::Record;
 use fabric_model::units::Time;
-use fabric_records::RunWriter;
+use fabric_records::{Load, LoadKind, RunWriter};
 use fabric_sampled::Simulation;
 use fabric_scenario::{Better, Scenario};
 use fabric_study::{MeasuredRun, PreparedRun, Recovery, Tracker};
@@ -148,13 +148,15 @@ fn check_totals(last: &SoFar, run: &Run, context: &str) {
     );
     assert_eq!(last.pauses, run.rows::<PauseRow>().unwrap().count() as u64, "{context}");
     if summary.status == Status::Finished && summary.messages.failed == 0 {
-        for load in &last.loads {
-            // NCCL pads the slices of a small collective.
-            let share = load.acked_bytes as f64 / load.expected_bytes as f64;
-            assert!(
-                (share - 1.0).abs() < 0.05 || load.expected_bytes == 0,
-                "{load:?} with {context}"
-            );
+        // The expected payload leaves out only the padding of a slice's last line, which has at most 128 bytes.
+        let is_collective =
+            |it: &&Load| matches!(it.kind, LoadKind::Collective { .. } | LoadKind::Job { .. });
+        for load in last.loads.iter().filter(|it| it.expected_bytes > 0) {
+            let own = summary.loads.iter().filter(|it| it.tag == load.tag);
+            let most =
+                own.filter(is_collective).count().min(1) as u64 * 128 * summary.messages.total;
+            let padding = (load.acked_bytes + 1).checked_sub(load.expected_bytes);
+            assert!(padding.is_some_and(|it| it <= most + 2), "{load:?} with {context}");
         }
     }
 }
