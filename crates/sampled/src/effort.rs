@@ -47,6 +47,8 @@ pub(crate) struct PassEffort {
     per_byte: Vec<f64>,
     /// The sum of those over the payload that has been acknowledged. A checkpoint has it.
     pub of_collectives: f64,
+    /// What [`ProgressCounters::work`] will come to.
+    work: f64,
     per_byte_of_work: f64,
     useful_cores: f64,
 }
@@ -102,6 +104,7 @@ impl PassEffort {
             total: (of_network + by_tag.iter().map(|it| it.0).sum::<f64>()).max(1.0),
             per_byte: by_tag.iter().map(|&(effort, payload)| effort / payload.max(1.0)).collect(),
             of_collectives: 0.0,
+            work: census.work.max(1.0),
             per_byte_of_work,
             useful_cores: (census.queue_pairs / QUEUE_PAIRS_FOR_ONE_CORE).sqrt().max(1.0),
         }
@@ -123,8 +126,9 @@ impl PassEffort {
         let of_network =
             progress.transmissions as f64 + progress.work.as_f64() * self.per_byte_of_work;
         // The record of a QP's last slices comes only with its next ones, but no all-to-all is left without traffic.
-        let most_left =
-            (self.of_network - of_network).max(0.0) * (1.0 + self.most_of_peers) + self.of_calls;
+        let work_left = (1.0 - progress.work.as_f64() / self.work).max(0.0);
+        let most_left = (self.of_network - of_network).max(0.0) * (1.0 + self.most_of_peers)
+            + self.of_calls * work_left;
         ((of_network + self.of_collectives).max(self.total - most_left) / self.total).min(1.0)
     }
 
@@ -169,7 +173,6 @@ mod tests {
             effort.add_records(&records);
             effort.share_done(fluid.progress())
         });
-        // The calls themselves are 5% of this effort, and may still count as left at the end.
-        assert!((0.1..0.3).contains(&after_ring) && at_end > 0.9, "{after_ring}, {at_end}");
+        assert!((0.1..0.3).contains(&after_ring) && at_end > 0.95, "{after_ring}, {at_end}");
     }
 }
