@@ -66,5 +66,5 @@ Under DCQCN on Kestrel a transmission takes 145 instructions to forward, 45 to r
 
 ## How it was checked
 
-`scripts/same-results` compared every table with b31ad3ba on 88 hostile scenarios after the express path, and on 132 others after the rings. None differed, and 117 had pauses.
+`scripts/same-results` compared every table with b31ad3ba on 88 hostile scenarios after the express path, on 132 others after the rings, and on 89 more at the end. None differed, and 169 had pauses.
 A test of the scheduler compares the express path with the general one under small buffers, queue limits, adaptive routing, trimming and a fault.
