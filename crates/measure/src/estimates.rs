@@ -20,7 +20,7 @@ pub use cores::{fluid_error_of_transfers, rests_on_few_operations};
 pub use gaps::Stall;
 pub use widths::{Evidence, Width};
 
-use crate::{Better, Figure, Metric, MetricKey, Metrics, Provenance, Provenances};
+use crate::{Better, Figure, Metric, MetricKey, Metrics, Provenance, Provenances, Unit};
 
 /// By how much the fluid model may be off in a share or an index.
 const FLUID_SHARE_ERROR: f64 = 0.3;
@@ -110,7 +110,10 @@ fn before_gaps(
     let evidence =
         Evidence { core, network_share: subject.network_share(), spread, is_tested, busy_ns };
     (source.evidence, source.confidence) = (Some(evidence), width.map(|it| it.confidence));
-    (width.map_or([0.0, f64::INFINITY], |it| evidence.ends(it)), has_luck.then_some(figure))
+    let [low, high] = width.map_or([0.0, f64::INFINITY], |it| evidence.ends(it));
+    // A peak is one moment's meeting of bursts, which need not meet with packets. Only a window can show that they do.
+    let is_unseen_peak = sampled.is_none() && subject.metric.unit() == Unit::Bytes;
+    ([if is_unseen_peak { 0.0 } else { low }, high], has_luck.then_some(figure))
 }
 
 /// Returns the interval of a fluid figure whose error is no factor, because it can be nothing under one engine only.

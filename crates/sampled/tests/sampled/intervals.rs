@@ -111,3 +111,18 @@ fn an_unsure_limit_on_a_few_reads_is_decided_by_packets_from_the_start() {
         assert_eq!(interval(&run_under(scheme, &text, SAMPLED), ReadMax), [packets; 2], "{scheme}");
     }
 }
+
+#[test]
+fn the_bursts_that_make_a_fluid_peak_need_not_meet_with_packets() {
+    let text = "seed = 772098
+        topology = { kind = 'rail-optimised', rate = '400Gbps', servers_per_leaf = 4, oversubscription = 2 }
+        servers = { count = 8, gpus = 4, gpu = 'a100' }
+        training = [{ ranks = '16-31', bytes = '16MiB', collective = 'all-to-all', stragglers = { ranks = 2, delay = '100us', jitter = '200us' } }]
+        jobs = [{ ranks = '0-15', model = { parameters = 4e6, layers = 4, hidden = 512, sequence = 256 }, parallelism = { context = 2, sharding = 'full' }, compute = { forward = '10us' }, iterations = 2 }]
+        storage = { hosts = 8, attach = 'own-leaves' }
+        nic.recovery = 'selective-repeat'";
+    let [fluid, packets] = [FLUID, &[]].map(|it| run_under("rccc", text, it));
+    for metric in [PeakQueue, PeakBuffer] {
+        assert!(interval(&fluid, metric)[0] <= packets.metrics.get(metric).unwrap(), "{metric}");
+    }
+}
