@@ -42,7 +42,12 @@ These are errors in the ends of jobs against one packet run, with steps of 10 µ
 | Rings with one GPU in each server, protocol Simple; 48 jobs | All four | 11% | 6% |
 | Rings with 8 GPUs in each server; 32 jobs | All four | 6% | 8% |
 
-On the corpus's first half, only the runs of over 100 GB change. Their errors in iterations, bandwidths and tails moved by less than their own noise, in both directions.
+On the corpus's first half, only the runs of over 100 GB change. These are the errors of all its scenarios that ran before, with all the changes since, which include a mended route round dead ends.
+
+| Mean, and nine in ten | Experts' iteration | Their exposed communication | Bus bandwidth of `finetune` | Of `research` | Read p99 | Checkpoint |
+|---|---|---|---|---|---|---|
+| Before | 0.5%, 1.4% | 3.4%, 7.1% | 5.3%, 18% | 1.9%, 4.8% | 12%, 37% | 2.2%, 6.6% |
+| After | 0.6%, 1.9% | 3.9%, 8.9% | 4.4%, 7.5% | 1.7%, 4.7% | 9.4%, 20% | 1.6%, 1.8% |
 
 ## What failed
 
