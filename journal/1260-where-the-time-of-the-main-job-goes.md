@@ -50,7 +50,7 @@ So the cores computed for under half of the time, and there were three things to
 
 - [Runs that waited for memory kept their cores](bugs/runs-that-wait-for-memory-keep-their-cores.md). We first blamed the idle cores on the pass's threads, which was wrong.
 - [All three runs of `hpcc` reported a broken promise](bugs/windows-report-messages-out-of-turn.md) that had been kept.
-- The time left was given as 21 minutes when 62 were left, and as 8 when 18 were.
+- The time left was given as 21 minutes when about an hour was left, and as 8 when 18 were.
 
 ### Kestrel, on the same machine
 
