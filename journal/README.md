@@ -143,6 +143,17 @@ One file for each design decision: the problem, the options with their numbers, 
 - 946 [Where eight threads lose their time](946-where-eight-threads-lose-their-time.md)
 - 1050 [A cheaper log of paths](1050-a-cheaper-log-of-paths.md)
 - 1060 [The slices take two thirds of their time, and whole commands are no faster](1060-the-packet-engine-against-its-goals.md)
+- 1100 [A switch that forwards descriptors on an express path](1100-a-switch-that-forwards-descriptors.md)
+- 1101 [When a switch prefetches](1101-when-a-switch-prefetches.md)
+- 1102 [Queues are rings, and the state of pauses is allocated when it is needed](1102-queues-as-rings.md)
+- 1120 [A NIC in one loop, with short paths for every scheme](1120-a-nic-in-one-loop.md)
+- 1121 [Prefetches into the first-level cache are dropped](1121-prefetches-that-are-dropped.md)
+- 1140 [Where whole commands spend their time](1140-where-whole-commands-spend-their-time.md)
+- 1141 [The path of a slice](1141-the-path-of-a-slice.md)
+- 1142 [Steps on many threads](1142-steps-on-many-threads.md)
+- 1143 [The costs behind `describe`, after the new core](1143-the-costs-behind-describe.md)
+- 1240 [Where a run's figures so far come from](1240-figures-so-far.md)
+- 1241 [The time left](1241-the-time-left.md)
 
 ## The fluid and sampled engines
 
@@ -188,6 +199,16 @@ One file for each design decision: the problem, the options with their numbers, 
 - 978 [Two cases under HPCC](978-two-cases-under-hpcc.md)
 - 993 [Reads behind long messages](993-reads-behind-long-messages.md)
 - 1010 [A corpus of exact runs, and the baseline of the estimates](1010-a-corpus-of-exact-runs.md)
+- 1160 [Answering the gaps of faults](1160-packets-answer-the-gaps.md)
+- 1161 [A bound for timeouts in queues](1161-timeouts-in-queues.md)
+- 1162 [What a command does when a mark is unsure](1162-going-on-until-it-knows.md)
+- 1180 [Measured intervals](1180-measured-intervals.md)
+- 1181 [Why windows hardly improved the figures](1181-what-windows-show.md)
+- 1200 [Joined units and bundles](1200-joined-units.md)
+- 1201 [Telemetry in large runs](1201-telemetry-in-large-runs.md)
+- 1202 [Bit errors, rails, and the corpus's worst errors](1202-bit-errors-and-rails.md)
+- 1203 [The speed of the fluid pass](1203-the-speed-of-the-pass.md)
+- 1260 [Where the time of the main job goes](1260-where-the-time-of-the-main-job-goes.md)
 
 ## Metrics, verdicts, causes and pages
 
@@ -218,6 +239,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - 770 [Leads on the gate, on bills and on searches](770-leads-on-gates-and-bills.md)
 - 840 [Doubting the origins of pauses in a condensed run](840-doubting-the-origins-of-pauses.md), superseded by [981](981-recording-what-set-a-pause-off.md)
 - 930 [One wording for figures, marks and differences](930-one-wording-for-figures-marks-and-differences.md)
+- 1242 [Whether a change exceeds the noise](1242-before-and-after.md)
 
 ## Sweeps, searches and advice
 
@@ -312,6 +334,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - 711 [What became of the leads on the queue](711-the-queues-leads.md)
 - 940 [A first start is an act of its own](940-a-first-start-is-an-act-of-its-own.md)
 - 941 [Servers without the token](941-servers-without-the-token.md)
+- 1220 [Runs that move](1220-runs-that-move.md)
+- 1221 [Measuring moves and large sweeps](1221-measuring-moves-and-large-sweeps.md)
 
 ## The live fabric
 

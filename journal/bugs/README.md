@@ -87,6 +87,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [`nscc` favoured senders with faster links](nscc-favours-senders-with-faster-links.md)
 - [Two servers got a ring where NCCL takes a tree](two-servers-never-get-nccls-tree.md)
 - [A small worker ended an attempt that it had not joined](follower-ends-an-attempt-before-it-has-joined.md)
+- [Under `credit` and `rccc`, a reply moved the grants of another QP](a-reply-moves-the-grants-of-another-qp.md)
 
 ## The packet engine, commands and run folders
 
@@ -168,6 +169,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [Killed sampled runs left folders in `$TMPDIR` for good](killed-runs-leave-their-scratch-folders.md)
 - [A sprayed run that fitted was refused for its memory](sprayed-run-that-fits-is-refused-for-memory.md)
 - [An earlier run of NSCC with trimming repeated as another run](earlier-nscc-run-repeats-without-its-trigger.md)
+- [Runs that waited for memory kept their cores](runs-that-wait-for-memory-keep-their-cores.md)
 
 ## The fluid and sampled engines
 
@@ -287,6 +289,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A fluid run surely passed a job that shares its QPs](fluid-run-surely-passes-a-job-that-shares-its-qps.md)
 - [A sampled run took the time paused of a part of a read for that of the whole](sampled-run-takes-a-part-of-a-read-for-the-whole.md)
 - [The estimate of a run's time ignored `until`](estimates-ignore-until.md)
+- [A sampled run said that a sound fabric had delivered out of order](windows-report-messages-out-of-turn.md)
 
 ## Metrics, verdicts, causes and pages
 

@@ -39,6 +39,11 @@ impl SpareCores {
         cores
     }
 
+    /// Returns whether the pool has no core to spare.
+    pub fn is_empty(&self) -> bool {
+        self.counts().spare == 0
+    }
+
     fn counts(&self) -> MutexGuard<'_, Counts> {
         self.0.lock().expect("nothing panics while it is locked")
     }
@@ -102,7 +107,9 @@ mod tests {
             [20, 20, 1].map(|max| BorrowedCores::new(&pool, max));
         pool.give(9);
         assert_eq!([first.borrow_more(), first.borrow_more(), small.borrow_more()], [3, 0, 1]);
+        assert!(!pool.is_empty());
         assert_eq!([first.borrow_more(), second.borrow_more()], [1, 4]);
+        assert!(pool.is_empty());
         drop((first, small));
         assert_eq!(second.borrow_more(), 5);
         drop(second);

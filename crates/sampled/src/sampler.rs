@@ -97,7 +97,10 @@ impl<'scope, 'env> Sampler<'scope, 'env> {
 
     /// Starts what windows it can, and returns how many cores they leave free.
     pub fn poll(&mut self) -> usize {
-        self.cores.grow();
+        // A run whose last windows leave its own cores idle would only keep more of them from the other runs.
+        if self.is_in_pass || !self.waiting.is_empty() || self.means.idle.is_empty() {
+            self.cores.grow();
+        }
         for ended in self.running.extract_if(.., |it| it.thread.is_finished()) {
             match ended.thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)) {
                 Ok(sample) => self.samples.push(sample),
