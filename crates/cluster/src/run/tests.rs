@@ -131,6 +131,17 @@ fn lost_heirs_and_busy_workers_do_not_count_against_a_run() {
 }
 
 #[test]
+fn two_outages_in_the_middle_of_moves_leave_a_run_queued() {
+    let mut record = queued();
+    for _ in 0..2 {
+        for attempt in [begin(&mut record), begin(&mut record)] {
+            record.interrupt(attempt, Cause::Lost, "it went");
+        }
+        assert_eq!(record.state, State::Queued);
+    }
+}
+
+#[test]
 fn a_run_lists_a_bounded_number_of_attempts_and_forgets_none_that_count() {
     let mut record = queued();
     (0..3).for_each(|_| _ = end_an_attempt(&mut record, Cause::Crashed));

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -22,6 +23,9 @@ use crate::{ClusterFile, Hash};
 const COPIES: usize = 2;
 /// A server that is stopped or cut off must not hold up a run's return.
 const TIME_TO_LIST: Duration = Duration::from_secs(2);
+/// A run would lose its work if it did without its checkpoints, so it outwaits an outage of the servers of this length.
+const TIME_TO_RETRY: Duration = Duration::from_secs(30);
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// A worker that is killed costs each of its runs at most this much, unless its checkpoints are slow.
 const MAX_LOSS: Duration = Duration::from_secs(20);
 /// A checkpoint takes memory too.
@@ -30,6 +34,7 @@ const INTERVAL_WHEN_SHORT_OF_MEMORY: Duration = Duration::from_secs(120);
 pub(super) struct ServerCheckpoints<'a> {
     task: &'a Task,
     here: CheckpointFolder,
+    should_stop: &'a AtomicBool,
     /// Most runs are over before they need this, or any client.
     runtime: OnceLock<Result<Runtime>>,
     /// The cluster as the worker knows it now, and the clients for the list that was last seen.
@@ -45,10 +50,16 @@ struct Connection<'a> {
 }
 
 impl<'a> ServerCheckpoints<'a> {
-    pub fn new(task: &'a Task, cluster: watch::Receiver<ClusterFile>, dir: &Path) -> Self {
+    pub fn new(
+        task: &'a Task,
+        cluster: watch::Receiver<ClusterFile>,
+        dir: &Path,
+        should_stop: &'a AtomicBool,
+    ) -> Self {
         Self {
             task,
             here: CheckpointFolder::of(dir),
+            should_stop,
             runtime: OnceLock::new(),
             servers: Mutex::new((cluster, Vec::new())),
             found: OnceLock::new(),
@@ -74,10 +85,14 @@ impl<'a> ServerCheckpoints<'a> {
             let connection = (!matches!(self.task.role, Role::First)).then(|| self.connect());
             let Some(Ok(Connection { runtime, servers })) = connection else { return Vec::new() };
             let list = &ListCheckpoints { run: self.task.attempt.run };
-            let lists = servers.iter().map(|server| async move {
-                Some((server.clone(), timeout(TIME_TO_LIST, server.call(list)).await.ok()?.ok()?))
-            });
-            runtime.block_on(join_all(lists)).into_iter().flatten().collect()
+            let ask = || {
+                let lists = servers.iter().map(|server| async move {
+                    let answer = timeout(TIME_TO_LIST, server.call(list)).await;
+                    Some((server.clone(), answer.ok()?.ok()?))
+                });
+                Vec::from_iter(runtime.block_on(join_all(lists)).into_iter().flatten())
+            };
+            retry_while(|lists: &Vec<_>| 2 * lists.len() <= servers.len(), ask)
         })
     }
 
@@ -102,14 +117,22 @@ impl CheckpointStore for ServerCheckpoints<'_> {
         self.here.get(hash).or_else(|missing| {
             let runtime = self.connect()?.runtime;
             let get = GetBlob { run: self.task.attempt.run, blob: hash.into() };
-            let copies = self.found().iter().map(|(server, _)| runtime.block_on(server.call(&get)));
-            let sound = copies.flatten().find(|Blob(bytes)| blake3::hash(bytes) == hash);
-            let Blob(bytes) = sound.ok_or(missing)?;
+            let fetch = || {
+                let mut is_unavailable = false;
+                for (server, _) in self.found().iter().filter(|(_, list)| !list.is_empty()) {
+                    match runtime.block_on(server.call(&get)) {
+                        Ok(Blob(bytes)) if blake3::hash(&bytes) == hash => return Ok(bytes),
+                        other => is_unavailable |= is_unavailable_in(&other),
+                    }
+                }
+                Err(is_unavailable)
+            };
+            let bytes = retry_while(|it| matches!(it, Err(true)), fetch).map_err(|_| missing)?;
             self.here.put(hash, &bytes).map(|()| bytes)
         })
     }
 
-    /// A checkpoint that reaches no server is not made again: the next will come soon enough.
+    /// A checkpoint that reaches no server is sent again only if the run is stopping. Otherwise the next will come soon.
     fn publish(&self, checkpoints: &[blake3::Hash], needed: &[blake3::Hash]) -> io::Result<()> {
         self.here.publish(checkpoints, needed)?;
         let began = Instant::now();
@@ -117,9 +140,19 @@ impl CheckpointStore for ServerCheckpoints<'_> {
         let [checkpoints, needed] =
             [checkpoints, needed].map(|hashes| hashes.iter().map(|&it| it.into()).collect());
         let publish = PublishCheckpoints { attempt: self.task.attempt, checkpoints, needed };
-        let copies = servers.iter().map(|server| runtime.block_on(self.copy_to(server, &publish)));
-        let is_refused = |copy: &Result<()>| matches!(copy, Err(Error { kind: Kind::Gone, .. }));
-        copies.take_while(|copy| !is_refused(copy)).flatten().take(COPIES).for_each(drop);
+        let should_retry = || {
+            let (mut copies, mut is_unavailable) = (0, false);
+            for server in &servers {
+                match runtime.block_on(self.copy_to(server, &publish)) {
+                    Ok(()) if copies + 1 == COPIES => return false,
+                    Ok(()) => copies += 1,
+                    Err(Error { kind: Kind::Gone, .. }) => return false,
+                    failed => is_unavailable |= is_unavailable_in(&failed),
+                }
+            }
+            copies == 0 && is_unavailable && self.should_stop.load(Relaxed)
+        };
+        retry_while(|&it| it, should_retry);
         report(&Report::Checkpointed(began.elapsed()));
         Ok(())
     }
@@ -146,14 +179,46 @@ impl CheckpointStore for ServerCheckpoints<'_> {
     fn run_has_stopped(&self) {
         report(&Report::HandedOn);
     }
+
+    fn run_is_past_checkpoints(&self) {
+        report(&Report::PastCheckpoints);
+    }
+}
+
+fn is_unavailable_in<T>(answer: &Result<T>) -> bool {
+    matches!(answer, Err(Error { kind: Kind::Unavailable, .. }))
+}
+
+/// Repeats `ask` while its answer `is_wanting`, for up to [`TIME_TO_RETRY`], and returns the last answer.
+fn retry_while<T>(is_wanting: impl Fn(&T) -> bool, ask: impl Fn() -> T) -> T {
+    let began = Instant::now();
+    loop {
+        let answer = ask();
+        if !is_wanting(&answer) || began.elapsed() >= TIME_TO_RETRY {
+            return answer;
+        }
+        std::thread::sleep(RETRY_INTERVAL);
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::AtomicUsize;
+
+    use axum::body::Bytes;
+    use axum::http::{StatusCode, Uri};
+    use axum::{Json, Router};
+    use serde_json::json;
+    use tokio::net::TcpListener;
+
     use super::*;
+    use crate::api::Call;
+
+    static GOES_ON: AtomicBool = AtomicBool::new(false);
 
     fn task() -> Task {
-        let task = serde_json::json!({
+        let task = json!({
             "cluster": { "servers": ["http://127.0.0.1:1"], "token": "token" },
             "attempt": { "worker": 1, "claim": 0, "run": Hash::of(b"run") },
             "job": { "label": "dcqcn", "seed": 1, "scenario": "", "inputs": {} },
@@ -162,11 +227,50 @@ mod tests {
         serde_json::from_value(task).unwrap()
     }
 
+    /// A server that has a checkpoint, and takes any. It answers only every third request, and counts those.
+    fn faltering_server(runtime: &Runtime, answered: Arc<AtomicUsize>) -> String {
+        let requests = Arc::new(AtomicUsize::new(1));
+        let answer = move |uri: Uri, _body: Bytes| async move {
+            if !requests.fetch_add(1, Relaxed).is_multiple_of(3) {
+                return Err(StatusCode::SERVICE_UNAVAILABLE);
+            }
+            answered.fetch_add(1, Relaxed);
+            Ok(Json(match uri.path() {
+                ListCheckpoints::PATH => json!([Hash::of(b"manifest")]),
+                GetBlob::PATH => json!(Blob(b"manifest".to_vec())),
+                _ => json!([]),
+            }))
+        };
+        let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        runtime.spawn(axum::serve(listener, Router::new().fallback(answer)).into_future());
+        url
+    }
+
+    #[test]
+    fn a_successor_and_a_run_that_is_stopping_outwait_an_outage_of_the_servers() {
+        let (runtime, answered) = (Runtime::new().unwrap(), Arc::<AtomicUsize>::default());
+        let mut task = Task { role: Role::Successor, ..task() };
+        task.cluster.servers = vec![faltering_server(&runtime, answered.clone())];
+        let (dir, hash) = (tempfile::tempdir().unwrap(), blake3::hash(b"manifest"));
+        let ((_changes, cluster), should_stop) =
+            (watch::channel(task.cluster.clone()), false.into());
+        let store = ServerCheckpoints::new(&task, cluster, dir.path(), &should_stop);
+        assert_eq!(store.published(), [hash]);
+        assert_eq!(store.get(hash).unwrap(), b"manifest");
+
+        for (is_stopping, answers) in [(false, 2), (true, 3)] {
+            should_stop.store(is_stopping, Relaxed);
+            store.publish(&[hash], &[hash]).unwrap();
+            assert_eq!(answered.load(Relaxed), answers);
+        }
+    }
+
     #[test]
     fn checkpoints_go_to_the_servers_that_the_cluster_has_now() {
         let (task, dir) = (task(), tempfile::tempdir().unwrap());
         let (changes, cluster) = watch::channel(task.cluster.clone());
-        let store = ServerCheckpoints::new(&task, cluster, dir.path());
+        let store = ServerCheckpoints::new(&task, cluster, dir.path(), &GOES_ON);
         assert_eq!(store.connect().unwrap().servers.len(), 1);
 
         changes.send_modify(|cluster| cluster.servers.push("http://127.0.0.1:2".into()));
@@ -177,7 +281,7 @@ mod tests {
     fn a_run_that_has_lacked_memory_takes_no_early_checkpoint() {
         let task = Task { role: Role::Successor, lacked_memory: true, ..task() };
         let (_changes, cluster) = watch::channel(task.cluster.clone());
-        let store = ServerCheckpoints::new(&task, cluster, Path::new("run"));
+        let store = ServerCheckpoints::new(&task, cluster, Path::new("run"), &GOES_ON);
         assert_eq!(store.min_interval(), INTERVAL_WHEN_SHORT_OF_MEMORY);
     }
 
@@ -185,7 +289,7 @@ mod tests {
     fn an_attempt_lists_the_checkpoint_that_it_has_published_itself() {
         let (task, dir, hash) = (task(), tempfile::tempdir().unwrap(), blake3::hash(b"manifest"));
         let (_changes, cluster) = watch::channel(task.cluster.clone());
-        let store = ServerCheckpoints::new(&task, cluster, dir.path());
+        let store = ServerCheckpoints::new(&task, cluster, dir.path(), &GOES_ON);
         store.put(hash, b"manifest").unwrap();
         store.publish(&[hash], &[hash]).unwrap();
 

@@ -19,7 +19,7 @@ use super::checkpoints::ServerCheckpoints;
 use super::task::{BUNDLE, Instruction, Report, TASK, Task};
 use crate::api::{Invitation, JobSpec, Role, SharedScenario};
 use crate::error::{At, Kind, Result};
-use crate::gang::windows::{Helper, Totals, WindowLeader};
+use crate::gang::windows::{Helper, StopBetweenWindows, Totals, WindowLeader};
 use crate::gang::{Gang, room_for};
 use crate::process::local;
 use crate::{Cause, ClusterFile, Hash, RunResult, bundle};
@@ -37,6 +37,7 @@ struct Updates {
     for_run: SpareCores,
     for_windows: SpareCores,
     should_stop: Arc<AtomicBool>,
+    should_finish_windows: Arc<AtomicBool>,
 }
 
 /// Does the run that a worker has prepared in `dir`, and any that follow it. `start_pool` starts rayon's
@@ -56,7 +57,8 @@ pub fn run_attempt(dir: &Path, start_pool: impl FnOnce(usize) -> bool) -> Result
     for signal in [SIGTERM, SIGINT] {
         signal_hook::flag::register(signal, Arc::clone(&should_stop)).map_err(local)?;
     }
-    let updates = Updates { cluster, for_run, for_windows, should_stop };
+    let should_finish_windows = Arc::default();
+    let updates = Updates { cluster, for_run, for_windows, should_stop, should_finish_windows };
     let given = updates.clone();
     let watcher = thread::Builder::new().spawn(move || follow_instructions(&sender, &given));
     if watcher.is_err() || !start_pool(task.max_threads) {
@@ -85,8 +87,10 @@ fn follow_instructions(folders: &Sender<String>, updates: &Updates) {
             Ok(Instruction::Cores(count)) => pools.iter().for_each(|pool| pool.give(count)),
             Ok(Instruction::Servers(cluster)) => _ = updates.cluster.send_replace(cluster),
             Ok(Instruction::HandOn) => updates.should_stop.store(true, Relaxed),
+            Ok(Instruction::FinishWindows) => updates.should_finish_windows.store(true, Relaxed),
             Ok(Instruction::Next(name)) => {
                 updates.should_stop.store(false, Relaxed);
+                updates.should_finish_windows.store(false, Relaxed);
                 pools.iter().for_each(|pool| _ = pool.take(usize::MAX));
                 _ = folders.send(name);
             }
@@ -150,7 +154,7 @@ impl Task {
             return serve_as_follower(&mesh).map(|()| None).map_err(local);
         }
         if let Role::Helper(invitation) = &self.role {
-            return self.help(&gang, invitation, &updates.for_windows).map(|()| None);
+            return self.help(&gang, invitation, updates).map(|()| None);
         }
         // This comes first, because the cluster hands out no run while a leader gathers its followers.
         let mesh = match (followers > 0).then(|| gang.lead(followers, &self.role)).transpose() {
@@ -192,12 +196,13 @@ impl Task {
     }
 
     /// Does another worker's windows on each of its cores, and gives each back when none is left for it.
-    fn help(&self, gang: &Gang<'_>, invitation: &Invitation, new_cores: &SpareCores) -> Result<()> {
+    fn help(&self, gang: &Gang<'_>, invitation: &Invitation, updates: &Updates) -> Result<()> {
         let job = self.load()?;
         let build = || Ok::<_, fabric_study::Error>(job.load()?.build(&job.label, job.seed)?);
         let build = &|| build().map_err(|error| io::Error::other(error.to_string()));
         let free = &|cores| report(&Report::Freed(cores));
-        Helper { gang, invitation, new_cores, free, build }.help().map_err(local)
+        let (new_cores, should_leave) = (&updates.for_windows, &*updates.should_finish_windows);
+        Helper { gang, invitation, new_cores, should_leave, free, build }.help().map_err(local)
     }
 
     fn run(
@@ -218,7 +223,7 @@ impl Task {
         let control = RunControl { on_progress: &on_progress, should_stop: &updates.should_stop };
         let follower = &so_far_reporter();
         let (scenario, cluster) = (job.load()?, updates.cluster.subscribe());
-        let store = ServerCheckpoints::new(self, cluster.clone(), dir);
+        let store = ServerCheckpoints::new(self, cluster.clone(), dir, &updates.should_stop);
         let interval = self.job.job_options.checkpoint_every;
         let recovery = Recovery { store: Some(&store), interval, may_resume: false };
         let prepared = PreparedRun::new(&scenario, &job.label, job.seed)?.with(recovery);
@@ -235,7 +240,12 @@ impl Task {
         let placement =
             mesh.map_or(Placement::Growing { threads, max_threads, spare }, Placement::Machines);
         let on_begin = &|| report(&Report::CanGrow);
-        let windows = WindowLeader::new(cluster, self.attempt, &updates.for_windows, on_begin);
+        let stop = StopBetweenWindows {
+            is_asked: updates.should_finish_windows.clone(),
+            should_stop: updates.should_stop.clone(),
+        };
+        let windows =
+            WindowLeader::new(cluster, self.attempt, &updates.for_windows, stop, on_begin);
         let mut run = prepared.with_windows_on(&windows).run_followed(
             &dir.join("run"),
             &placement,

@@ -45,8 +45,10 @@ impl Worker {
         loan.take_if(|_| !self.cores.is_overbooked());
         let is_due =
             state.owes_cores.load(Relaxed) || loan.is_some_and(|it| it.due <= Instant::now());
-        if is_due && (state.is_helper || state.gauge().has_run_for(RUN_FOR_STARTS)) {
-            state.hand_on("it was handed on, since another run's turn had come");
+        if state.is_helper {
+            state.is_finishing_windows.store(is_due && loan.is_some(), Relaxed);
+        } else if is_due && state.gauge().has_run_for(RUN_FOR_STARTS) {
+            state.end_turn();
         }
     }
 

@@ -26,6 +26,7 @@ use crate::error::At;
 use crate::{Cause, Hash, RunResult};
 
 const MEASURE_EVERY: Duration = Duration::from_millis(50);
+const TURN_IS_OVER: &str = "it was handed on, since another run's turn had come";
 
 /// What the rest of a worker knows of one of its attempts, and can ask of it.
 pub(super) struct AttemptState {
@@ -55,6 +56,10 @@ pub(super) struct AttemptState {
     loan: Mutex<Option<Loan>>,
     /// Whether it is to be handed on even if the run that has borrowed its cores ends first.
     pub owes_cores: AtomicBool,
+    /// Whether it is to give its cores up as its windows end.
+    pub is_finishing_windows: AtomicBool,
+    /// See [`Report::PastCheckpoints`].
+    is_past_checkpoints: AtomicBool,
     /// Why it is being handed on.
     leaving: watch::Sender<Option<&'static str>>,
     evicted: Notify,
@@ -89,6 +94,8 @@ impl AttemptState {
             gauge: Mutex::new(Gauge::new(work_done)),
             loan: Mutex::default(),
             owes_cores: AtomicBool::new(false),
+            is_finishing_windows: AtomicBool::new(false),
+            is_past_checkpoints: AtomicBool::new(false),
             leaving: watch::Sender::new(None),
             evicted: Notify::new(),
             new_cores: Mutex::default(),
@@ -105,7 +112,7 @@ impl AttemptState {
     pub fn can_grow(&self) -> bool {
         let has_use = self.has_windows.load(Relaxed)
             || self.can_move && self.threads.load(Relaxed) < self.gauge().useful_threads;
-        self.is_interactive && has_use && !self.is_narrowed.load(Relaxed) && !self.is_leaving()
+        self.is_interactive && has_use && !self.is_narrowed.load(Relaxed) && self.is_staying()
     }
 
     /// Leaves its next process only so many `threads` of its `cores`, and gives it no more later.
@@ -142,6 +149,7 @@ impl AttemptState {
                 self.gauge().note_progress(done);
             }
             Report::Checkpointed(took) => self.gauge().checkpoint_time = took,
+            Report::PastCheckpoints => self.is_past_checkpoints.store(true, Relaxed),
             Report::Note(note) => tracing::info!("{note}"),
             _ => {}
         }
@@ -160,7 +168,7 @@ impl AttemptState {
     }
 
     pub fn can_lend(&self) -> bool {
-        self.threads.load(Relaxed) > 0 && self.loan().is_none() && !self.is_leaving()
+        self.threads.load(Relaxed) > 0 && self.loan().is_none() && self.is_staying()
     }
 
     /// Has its run store a checkpoint and end, unless it cannot. A helper just ends, and others do its windows.
@@ -170,8 +178,22 @@ impl AttemptState {
         }
     }
 
+    /// Hands its run on as soon as that loses nothing. Work that has no checkpoint may outlast a turn, and would never
+    /// end if every turn broke it off.
+    pub fn end_turn(&self) {
+        if self.has_windows.load(Relaxed) {
+            self.is_finishing_windows.store(self.has_checkpoints, Relaxed);
+        } else if !self.is_past_checkpoints.load(Relaxed) {
+            self.hand_on(TURN_IS_OVER);
+        }
+    }
+
     pub fn is_leaving(&self) -> bool {
         self.leaving.borrow().is_some()
+    }
+
+    fn is_staying(&self) -> bool {
+        !self.is_leaving() && !self.is_finishing_windows.load(Relaxed)
     }
 
     /// Waits until it is to be handed on.
@@ -181,7 +203,9 @@ impl AttemptState {
     }
 
     fn handed_on(&self) -> AttemptFailure {
-        let reason = self.leaving.borrow().unwrap_or("its process was told to stop");
+        let after_windows = self.is_finishing_windows.load(Relaxed).then_some(TURN_IS_OVER);
+        let reason = self.leaving.borrow().or(after_windows);
+        let reason = reason.unwrap_or("its process was told to stop");
         AttemptFailure(Cause::Released, reason.to_owned())
     }
 }
@@ -209,13 +233,17 @@ impl Worker {
         let (mut is_told_to_stop, mut outcome, mut held) = (false, None, 0);
         // A follower has no partition until it has joined its gang, and the leader may yet turn it away.
         let (mut meter, mut is_joining) = (Meter::of(pid), state.is_follower);
-        let (mut used, mut most_used) = (cores.count(), 1);
+        let (mut used, mut most_used, mut was_finishing) = (cores.count(), 1, false);
         loop {
             let line = tokio::select! {
                 line = process.reports.next_line() => line.ok().flatten().unwrap_or_default(),
                 _ = ticks.tick(), if !is_joining => {
                     most_used = most_used.max(used);
                     held = self.measure(&mut meter, most_used, state)?;
+                    let is_finishing = state.is_finishing_windows.load(Relaxed);
+                    if !std::mem::replace(&mut was_finishing, is_finishing) && is_finishing {
+                        _ = process.tell(&Instruction::FinishWindows).await;
+                    }
                     continue;
                 }
                 left = state.told_to_leave(), if !is_told_to_stop => {
@@ -347,4 +375,29 @@ fn crowded() -> AttemptFailure {
 fn out_of_memory(limit: u64) -> AttemptFailure {
     let reason = format!("it needs more memory than its worker's {} MB", limit / 1_000_000);
     AttemptFailure(Cause::OutOfMemory, reason)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::worker::cores::FreeCores;
+
+    #[test]
+    fn the_end_of_a_turn_breaks_off_no_work_that_lacks_a_checkpoint() {
+        let assignment = serde_json::json!({
+            "attempt": { "worker": 1, "claim": 0, "run": Hash::MIN },
+            "job": { "label": "dcqcn", "seed": 1, "scenario": "", "inputs": {} },
+            "role": "First", "threads": 1, "sweep": Hash::MIN, "is_interactive": true,
+            "lenders": [], "work_done": 0.0,
+        });
+        let assignment = serde_json::from_value(assignment).unwrap();
+        let outcomes =
+            [Report::Share(0.5), Report::CanGrow, Report::PastCheckpoints].map(|report| {
+                let state = AttemptState::of(&assignment, &FreeCores::new(1).take(1));
+                state.note(report);
+                state.end_turn();
+                (state.is_leaving(), state.is_finishing_windows.load(Relaxed))
+            });
+        assert_eq!(outcomes, [(true, false), (false, true), (false, false)]);
+    }
 }

@@ -44,6 +44,8 @@ pub(super) enum Instruction {
     Cores(usize),
     /// Store a checkpoint, and end.
     HandOn,
+    /// Begin no more windows. A helper then gives its cores back as they come free, and a leader hands its run on.
+    FinishWindows,
     /// The cluster has these servers now.
     Servers(ClusterFile),
 }
@@ -70,6 +72,8 @@ pub(super) enum Report {
     Share(f64),
     /// A checkpoint has taken so long to reach the servers.
     Checkpointed(Duration),
+    /// It takes no more checkpoints, although it may have long to go, as when it tests cycles of pauses.
+    PastCheckpoints,
     /// It was told to stop, and has stored what it could.
     HandedOn,
     /// Something for the worker's log.

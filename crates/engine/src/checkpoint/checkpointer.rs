@@ -99,6 +99,7 @@ impl Checkpointer {
         let write = move || {
             CheckpointWriter { checkpoints, compresses, log, tail: Vec::new(), last }
                 .work(to_do, &done)
+                .inspect(|()| checkpoints.store.run_is_past_checkpoints())
         };
         thread::Builder::new().spawn_scoped(scope, write).map_err(Error::no_thread)?;
         let (began, interval) = (Instant::now(), checkpoints.interval);

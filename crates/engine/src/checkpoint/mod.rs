@@ -59,6 +59,8 @@ pub trait CheckpointStore: Sync {
     }
     /// Is told that the run has stopped, and that it will publish nothing more. It has yet to finish its tables.
     fn run_has_stopped(&self) {}
+    /// Is told that the run has taken its last checkpoint, so that a stop would lose whatever it does from now on.
+    fn run_is_past_checkpoints(&self) {}
 }
 
 /// Where and when a run takes checkpoints.

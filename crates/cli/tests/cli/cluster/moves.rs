@@ -11,7 +11,7 @@ use super::scheduling::{causes, wait_for_workers};
 use super::servers::kill;
 use super::upgrades::WORKER;
 use super::workers::child_of;
-use super::{Cluster, ENDLESS, THERE, reasons, signal};
+use super::{Cluster, ENDLESS, THERE, reasons, signal, windows};
 use crate::harness::{Running, wait_for};
 
 /// It takes some seconds, and its progress is even.
@@ -152,6 +152,29 @@ fn owners_take_turns_at_one_core_and_a_short_run_gets_in_between() {
     ann.wait().exits(0);
     cluster.run_where("Bob's turn", |run| run.owner == "bob" && !run.attempts.is_empty());
     cluster.assert_resumed_with_the_same_result();
+}
+
+#[test]
+fn a_sampled_run_that_takes_turns_with_another_owner_ends_with_the_result_of_one_machine() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    cluster.test_dir.write("sampled.toml", windows::SCENARIO);
+    let worker = cluster.start(WORKER);
+    let ann = cluster.start_as("ann", &format!("{} --out there", windows::RUN));
+    cluster.wait_for_progress();
+    // However fast this machine is, the run lasts until its turn is over.
+    let process = child_of(worker.child.id()).unwrap();
+    signal(process, Signal::STOP);
+    let _bob = cluster.start_as("bob", &format!("sweep scenario.toml {ENDLESS} --out bob"));
+    cluster.run_where("Bob's turn", |run| run.owner == "bob" && !run.attempts.is_empty());
+    signal(process, Signal::CONT);
+
+    cluster.test_dir.call(&format!("{} --threads 1 --out here", windows::RUN)).exits(0);
+    ann.wait().exits(0);
+    let run = cluster.run_where("Ann's run", |run| run.owner == "ann");
+    assert!(reasons(&run)[0].contains("another run's turn"), "{:?}", reasons(&run));
+    let [here, there] =
+        ["here", "there"].map(|out| cluster.test_dir.run_folder(out, "dcqcn", 1).summary());
+    assert_eq!((&here["digest"], &here["sampling"]), (&there["digest"], &there["sampling"]));
 }
 
 #[test]

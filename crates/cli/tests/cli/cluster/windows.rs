@@ -6,11 +6,11 @@ use super::workers::child_of;
 use super::{Cluster, signal};
 use crate::harness::wait_for;
 
-const SCENARIO: &str = r#"schemes = ["dcqcn"]
+pub(super) const SCENARIO: &str = r#"schemes = ["dcqcn"]
 topology = { kind = "clos", hosts_per_leaf = 8, leaves = 4, spines = 4 }
 background = [{ hosts = "all", bytes = "1MiB", load = 0.5, duration = "60ms" }]
 "#;
-const RUN: &str = "run sampled.toml --engine sampled --coverage 100%";
+pub(super) const RUN: &str = "run sampled.toml --engine sampled --coverage 100%";
 
 #[test]
 fn a_sampled_run_has_the_result_of_one_machine_although_its_helpers_are_killed_or_stopped() {

@@ -21,6 +21,8 @@ const MAX_COPIES: usize = 3;
 const SUSPICIOUS_LOSSES: usize = 2;
 /// The leader also feeds the helpers, so it does a window only if none of them has taken it in this time.
 const WAIT_FOR_A_HELPER: Duration = Duration::from_millis(700);
+/// The run has taken a window's result in by this long after it has left the board.
+const TIME_TO_COLLECT: Duration = Duration::from_millis(250);
 
 /// `T` is what it takes to simulate a window.
 pub(super) struct Board<T> {
@@ -33,6 +35,8 @@ pub(super) struct Board<T> {
     pub cores: usize,
     /// Whether the run waits for its windows. Otherwise its fluid pass has the leader's cores.
     pub is_awaited: bool,
+    /// Whether the run is to stop once no window is under way.
+    pub is_closing: bool,
     pub totals: Totals,
 }
 
@@ -76,7 +80,7 @@ pub(super) enum Taker<'a> {
 impl<T: Clone> Board<T> {
     pub fn new(cores: usize) -> Self {
         let (windows, paces, totals) = Default::default();
-        Self { windows, last_number: 0, paces, cores, is_awaited: false, totals }
+        Self { windows, last_number: 0, paces, cores, is_awaited: false, is_closing: false, totals }
     }
 
     /// Returns the window's number.
@@ -180,6 +184,20 @@ impl<T: Clone> Board<T> {
         self.windows.remove(&number);
     }
 
+    /// Whether the run is to stop, and would lose no window by that. A run that waits for none goes on, as it may be
+    /// about to end.
+    pub fn is_drained(&self, now: Instant) -> bool {
+        self.is_closed()
+            && self.windows.values().all(|it| it.copies.is_empty())
+            && !(self.is_awaited && self.windows.is_empty())
+            && self.totals.last_finished.is_none_or(|at| now >= at + TIME_TO_COLLECT)
+    }
+
+    /// A run that waits for its windows first gets one done, so that it gets on however often it is stopped.
+    fn is_closed(&self) -> bool {
+        self.is_closing && (!self.is_awaited || self.totals.windows > 0)
+    }
+
     /// The work that each core has left, if all are to end together.
     fn cost_per_core(&self) -> f64 {
         let left: f64 = self.windows.values().map(|window| window.cost).sum();
@@ -208,7 +226,9 @@ impl<T: Clone> Board<T> {
                 true => (self.is_awaited, 1),
                 false => (window.copies.len() < MAX_COPIES, if is_suspect { 2 } else { 0 }),
             };
-            may_take && self.due(window).is_some_and(|due| now >= due + WAIT_FOR_A_HELPER * waits)
+            may_take
+                && !self.is_closed()
+                && self.due(window).is_some_and(|due| now >= due + WAIT_FOR_A_HELPER * waits)
         })
     }
 
@@ -276,6 +296,21 @@ mod tests {
         assert!(board.take(Leader(1), at(9)).is_none());
         board.is_awaited = true;
         assert_eq!([5, 6].map(|time| board.take(Leader(1), at(time)).is_some()), [false, true]);
+    }
+
+    #[test]
+    fn a_run_that_is_to_stop_gets_a_window_done_and_waits_for_those_under_way() {
+        let (mut board, at) = board(2, &[1, 1, 1]);
+        board.is_closing = true;
+        assert!(board.is_drained(at(0)), "a pass has checkpoints");
+        board.is_awaited = true;
+        assert!(!board.is_drained(at(0)));
+
+        let [first, second] = [(); 2].map(|()| board.take(Leader(1), at(1)).unwrap().0);
+        board.finish(first, at(60));
+        assert!(board.take(Leader(1), at(61)).is_none() && !board.is_drained(at(61)));
+        board.finish(second, at(62));
+        assert_eq!([62, 63].map(|time| board.is_drained(at(time))), [false, true]);
     }
 
     #[test]

@@ -35,6 +35,8 @@ pub(crate) struct Helper<'a> {
     pub invitation: &'a Invitation,
     /// The cores that the worker has given it, and that it has not looked at yet.
     pub new_cores: &'a SpareCores,
+    /// Ends its stay early.
+    pub should_leave: &'a AtomicBool,
     /// Gives so many cores back.
     pub free: &'a dyn Fn(usize),
     pub build: &'a (dyn Fn() -> io::Result<Experiment> + Sync),
@@ -60,12 +62,15 @@ impl Helper<'_> {
         thread::Builder::new().spawn(move || shared.pass_on(&endpoint))?;
         let (built, idle_cores) = (&OnceLock::new(), &SpareCores::default());
         let under_way = &AtomicUsize::new(0);
-        let (mut given_at, mut busy_at) = (Instant::now(), Instant::now());
+        let (mut stays_until, mut busy_at) = (Instant::now() + MAX_STAY, Instant::now());
         thread::scope(|scope| {
             while busy_at.elapsed() < WAIT_FOR_CORES || under_way.load(Relaxed) > 0 {
                 if let cores @ 1.. = self.new_cores.take(usize::MAX) {
                     idle_cores.give(cores);
-                    given_at = Instant::now();
+                    stays_until = Instant::now() + MAX_STAY;
+                }
+                if self.should_leave.swap(false, Relaxed) {
+                    stays_until = Instant::now();
                 }
                 if under_way.load(Relaxed) > 0 {
                     busy_at = Instant::now();
@@ -75,7 +80,7 @@ impl Helper<'_> {
                     continue;
                 };
                 let asked =
-                    (given_at.elapsed() < MAX_STAY).then(|| self.ask(&dial, free_cores, &states));
+                    (Instant::now() < stays_until).then(|| self.ask(&dial, free_cores, &states));
                 let Some(Ok((mut leader, Order { task, threads, .. }))) = asked else {
                     (self.free)(free_cores);
                     if built.get().is_none() {

@@ -28,6 +28,8 @@ const EMPTY_OFFER_INTERVAL: Duration = Duration::from_secs(2);
 const STEP_IN_INTERVAL: Duration = Duration::from_millis(250);
 /// How often the first helper that waits for a source looks for one.
 const SOURCE_INTERVAL: Duration = Duration::from_millis(10);
+/// How often a leader looks whether it should stop.
+const STOP_INTERVAL: Duration = Duration::from_millis(50);
 
 /// It listens from the start of the fluid pass until it is dropped.
 pub(crate) struct WindowLeader<'a> {
@@ -41,12 +43,19 @@ pub(crate) struct WindowLeader<'a> {
     on_begin: &'a (dyn Fn() + Sync),
 }
 
+/// Stops a run once none of its windows is under way, since those have no checkpoints.
+pub(crate) struct StopBetweenWindows {
+    pub is_asked: Arc<AtomicBool>,
+    pub should_stop: Arc<AtomicBool>,
+}
+
 struct Shared {
     cluster: watch::Receiver<ClusterFile>,
     attempt: AttemptId,
     board: Mutex<Board<Arc<Posted>>>,
     /// Helpers wait here in turn while nobody is free to send them a state.
     line: Mutex<()>,
+    stop: StopBetweenWindows,
     is_over: AtomicBool,
 }
 
@@ -64,11 +73,12 @@ impl<'a> WindowLeader<'a> {
         cluster: watch::Receiver<ClusterFile>,
         attempt: AttemptId,
         idle_cores: &'a SpareCores,
+        stop: StopBetweenWindows,
         on_begin: &'a (dyn Fn() + Sync),
     ) -> Self {
         let board = Mutex::new(Board::new(1));
         let (line, is_over, under_way, limits) = Default::default();
-        let shared = Arc::new(Shared { cluster, attempt, board, line, is_over });
+        let shared = Arc::new(Shared { cluster, attempt, board, line, stop, is_over });
         Self { shared, idle_cores, under_way, limits, on_begin }
     }
 
@@ -106,6 +116,7 @@ impl WindowExecutor for WindowLeader<'_> {
         (self.on_begin)();
         // Without a listener or its threads, the leader does every window itself.
         _ = spawn(&self.shared, Shared::listen);
+        _ = spawn(&self.shared, Shared::stop_when_asked);
     }
 
     fn set_pass_waiting(&self, is_waiting: bool) {
@@ -179,6 +190,17 @@ impl Shared {
                     Hello::State(start) => shared.send_state(start, stream),
                 });
             }
+        }
+        Ok(())
+    }
+
+    fn stop_when_asked(self: Arc<Self>) -> io::Result<()> {
+        while !self.is_over.load(Relaxed) {
+            let mut board = self.board();
+            board.is_closing = self.stop.is_asked.load(Relaxed);
+            self.stop.should_stop.fetch_or(board.is_drained(Instant::now()), Relaxed);
+            drop(board);
+            thread::sleep(STOP_INTERVAL);
         }
         Ok(())
     }

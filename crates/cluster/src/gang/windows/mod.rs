@@ -13,5 +13,5 @@ mod totals;
 mod wire;
 
 pub(crate) use helper::Helper;
-pub(crate) use leader::WindowLeader;
+pub(crate) use leader::{StopBetweenWindows, WindowLeader};
 pub(crate) use totals::Totals;
