@@ -218,13 +218,7 @@ impl Worker {
         cores: &mut Cores,
         state: &AttemptState,
     ) -> Result<RunResult, AttemptFailure> {
-        let servers = self.members_version.load(Relaxed);
-        let kind = TaskKind {
-            sweep: state.sweep,
-            threads: cores.count(),
-            servers,
-            is_frugal: state.is_narrowed.load(Relaxed),
-        };
+        let kind = self.kind_of_task(state, cores);
         let (idle, mut cluster) = (self.idle_processes().take(kind), self.cluster.subscribe());
         let mut process = TaskProcess::with_task(dir, kind, idle).await?;
         let pid = process.pid;
@@ -291,6 +285,15 @@ impl Worker {
         drop(process.reports);
         let ended = process.child.wait().await.at(dir.path())?;
         outcome.unwrap_or_else(|| Err(self.explain_end(ended, &process.log, state, held)))
+    }
+
+    fn kind_of_task(&self, state: &AttemptState, cores: &Cores) -> TaskKind {
+        TaskKind {
+            sweep: state.sweep,
+            threads: cores.count(),
+            servers: self.members_version.load(Relaxed),
+            is_frugal: state.is_narrowed.load(Relaxed),
+        }
     }
 
     /// Does as [`Self::check_memory`], and looks at the attempt's pace and its loan.
