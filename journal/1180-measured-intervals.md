@@ -54,6 +54,10 @@ With the table that was fitted to the first half, these are its sampled figures,
 That is 87% against a goal of 90%, and gaps take more. Two iterations and two tails would be contradicted without their gaps. Intervals that hold 90% would decide 92% of the bandwidths, with twice the misses, and we kept 95%.
 An iteration that spends over a fifth of its time on the network cannot be decided at 5% under DCQCN. That needs a better fluid model, or spans of packets that outlast DCQCN's memory.
 
+The campaign of [journal 530](530-gaps.md) then ran on seeds 910001 to 910600, none of which had been seen. Of 556 scenarios that ran, none had a contradicted mark.
+Of 9,563 intervals of each engine, 2 fluid ones and no sampled one missed the packets' range. 53% of the sampled marks were unsure, against about 48% before, and 94% of the fluid ones.
+Other seeds gave two contradictions, and both are fixed. In 772098 the fluid model had a peak under RCCC that was six times that of packets, so a fluid peak now has no lower end. In 772279 a slow receiver paused only with packets, which is now a gap.
+
 The second half has not been looked at. Its heavy halls were drawn and run, and only their schemes, faults and costs were read.
 
 ## What stands in the way

@@ -67,11 +67,19 @@ pub(super) fn find(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
         "a lossy queue can fill, and single packets decide what is lost there",
         ANY_OVERFLOW,
     );
+    let has_slow_receiver =
+        usage.busy_nodes.iter().any(|&it| settings.nic.receive_rate(it).is_some());
     gaps.add_if(
-        priorities.iter().any(|&it| !settings.priorities.lossless.contains(it))
-            && usage.busy_nodes.iter().any(|&it| settings.nic.receive_rate(it).is_some()),
+        has_slow_receiver
+            && priorities.iter().any(|&it| !settings.priorities.lossless.contains(it)),
         "a slow receiver drops the lossy packets for which it has no room",
         ANY_OVERFLOW,
+    );
+    // The peaks of switches say nothing of how near a NIC's own buffer has come to its threshold.
+    gaps.add_if(
+        has_slow_receiver && usage.longest_pause.as_nanos() == 0,
+        "a slow receiver can pause its leaf, which it never does in the fluid model",
+        &[Effect::Pauses, Effect::Worse],
     );
 }
 

@@ -126,3 +126,18 @@ fn the_bursts_that_make_a_fluid_peak_need_not_meet_with_packets() {
         assert!(interval(&fluid, metric)[0] <= packets.metrics.get(metric).unwrap(), "{metric}");
     }
 }
+
+#[test]
+fn a_slow_receiver_can_pause_although_the_fluid_model_has_no_pause() {
+    let text = "seed = 772279
+        topology = { kind = 'multi-plane', rate = '400Gbps', servers_per_leaf = 8, oversubscription = 2 }
+        servers = { count = 16, gpus = 2 }
+        storage = { hosts = 8, attach = 'shared-leaves' }
+        reads = [{ servers = 'storage', clients = '0', count = 12, bytes = '64KiB', every = '2ms' }]
+        nic = { ack_every = 64, slow_receivers = [{ hosts = '0-7', rate = '20Gbps' }] }";
+    let [sampled, packets] = [SAMPLED, &[]].map(|it| run_under("dcqcn", text, it));
+    for metric in [PausedShare, LongestPause, PauseFrames] {
+        let figure = packets.metrics.get(metric).unwrap();
+        assert!(0.0 < figure && figure <= interval(&sampled, metric)[1], "{metric}");
+    }
+}
