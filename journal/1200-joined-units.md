@@ -49,6 +49,9 @@ On the corpus's first half, only the runs of over 100 GB change. These are the e
 | Before | 0.5%, 1.4% | 3.4%, 7.1% | 5.3%, 18% | 1.9%, 4.8% | 12%, 37% | 2.2%, 6.6% |
 | After | 0.6%, 1.9% | 3.9%, 8.9% | 4.4%, 7.5% | 1.7%, 4.7% | 9.4%, 20% | 1.6%, 1.8% |
 
+**One scenario got clearly worse.** In `hall-41` under DCQCN, congested all-to-alls take half of the experts' iteration. It was 3% too long, and is now 9% too short. With joined units and no bundles it is 1% too long, and the pass takes half as long again.
+The members of a bundle would each get their own CNPs, and the slowest would hold the unit up. `hall-512` is 1.5% too fast, probably for that reason.
+
 ## What failed
 
 | Try | Result |
