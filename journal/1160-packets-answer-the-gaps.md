@@ -48,7 +48,7 @@ The corpus has no stall at NCCL's timeout, so we drew scenarios of 48 hosts with
 
 So the estimate is high: only 5% of the jobs that it leaves open do stall, and 2% under ECMP. The last 350 scenarios were drawn after the rules had been set.
 
-The campaign of small drawn scenarios had no contradicted mark in 400 new ones, with 4,431 sure sampled marks. That was before the intervals were measured.
+The campaign of small drawn scenarios had no contradicted mark in 400 new ones, with 4,431 sure sampled marks. With the measured intervals, 200 more had none in 2,460.
 
 ## Wrong guesses
 

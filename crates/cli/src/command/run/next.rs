@@ -1,5 +1,6 @@
 //! The command to try after a `run`, which depends on how the run came out.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use fabric_bench::verdict::{Certainty, Grade, RequirementStatus, SchemeResult};
@@ -60,6 +61,7 @@ impl NextStep {
             let words = [verb.to_owned()].into_iter().chain(inputs.clone());
             words.chain(scheme_flags(schemes, args)).chain(more).chain(resources(args)).collect()
         };
+        let rerun = |schemes: &[String]| again("run", schemes, seeds(args.seeds));
         let schemes = &args.what.schemes;
         // The verdict also covers the runs that earlier commands left in the folder, on their own settings.
         let is_own = |scheme: &String| own.iter().any(|run| run.summary.scheme == *scheme);
@@ -72,11 +74,8 @@ impl NextStep {
             return Self::new(purpose, again("run", schemes, [lifted, seeds(args.seeds)].concat()));
         }
         if is_folder && (!chosen.unfinished_seeds.is_empty() || verdict.needs_more_seeds()) {
-            return Self::resume(
-                on_all_seeds(again("run", &[], Vec::new()), verdict),
-                args,
-                results.dir(),
-            );
+            let words = on_all_seeds(again("run", &[], Vec::new()), verdict);
+            return Self::resume(words, args, results.dir());
         }
         if chosen.grade == Grade::Unconfirmed && can_run_chosen {
             let words = on_all_seeds(again("run", &known, Vec::new()), verdict);
@@ -84,21 +83,14 @@ impl NextStep {
         }
         if lacks_real_watchdog(verdict, chosen) {
             let sets = REAL_WATCHDOG.iter().map(|set| flag("set", set));
-            let more = sets.chain(seeds(args.seeds)).collect();
-            let purpose = "to see it with a real switch's watchdog";
-            return Self::new(purpose, again("run", schemes, more));
+            let words = again("run", schemes, sets.chain(seeds(args.seeds)).collect());
+            return Self::new("to see it with a real switch's watchdog", words);
         }
         if let Some(unsure) = undecided(verdict, chosen) {
             let few = contenders(verdict, chosen).filter(|it| !is_folder && it.iter().all(is_own));
-            let all =
-                Vec::from_iter(verdict.schemes.iter().map(|it| it.scheme.clone()).filter(is_own));
-            let seconds = scenario.filter(|_| args.cluster.is_none()).and_then(|it| {
-                let seeds = verdict.seeds.len() as u64;
-                long_run::seconds_with_packets(args, it, few.as_ref().unwrap_or(&all), seeds)
-            });
-            let on = |schemes| again("run", schemes, seeds(args.seeds));
-            let commands = [schemes, few.as_ref().unwrap_or(schemes)].map(|it| on(it));
-            return Self::to_decide(commands, seconds.map(|it| it[1]), own, unsure);
+            let seconds = seconds_to_decide(args, scenario, few.as_deref(), own);
+            let both = [schemes, few.as_ref().unwrap_or(schemes)];
+            return Self::to_decide(both.map(|it| rerun(it)), seconds, own, unsure);
         }
         if chosen.grade == Grade::Unconfirmed || chosen.shortfalls().next().is_some() {
             let on_sale = only_those_on_sale(verdict, &known).filter(|_| !is_folder);
@@ -116,8 +108,7 @@ impl NextStep {
         let has_usual = verdict.schemes.iter().any(|it| it.scheme == USUAL_SCHEME);
         if can_run_chosen && !(is_on_sale(chosen) || has_usual) {
             let both = [chosen.scheme.clone(), USUAL_SCHEME.to_owned()];
-            let purpose = "to compare it with a scheme that is on sale";
-            return Self::new(purpose, again("run", &both, seeds(args.seeds)));
+            return Self::new("to compare it with a scheme that is on sale", rerun(&both));
         }
         // The run's own scenario has all the user's flags applied.
         let is_unchanged =
@@ -265,6 +256,19 @@ fn contenders(verdict: &Verdict, chosen: &SchemeResult) -> Option<Vec<String>> {
     let rival = others.find(|it| it.scheme != chosen.scheme);
     let few = Vec::from_iter([chosen].into_iter().chain(rival).map(|it| it.scheme.clone()));
     (few.len() < verdict.schemes.len()).then_some(few)
+}
+
+/// How long packet runs of the `few` schemes, or else of all, take on this machine, on the seeds of the command's `own` runs.
+fn seconds_to_decide(
+    args: &Args,
+    scenario: Option<&Scenario>,
+    few: Option<&[String]>,
+    own: &[Run],
+) -> Option<f64> {
+    let scenario = scenario.filter(|_| args.cluster.is_none())?;
+    let seeds = BTreeSet::from_iter(own.iter().map(|it| it.summary.seed)).len() as u64;
+    let schemes = few.unwrap_or(scenario.schemes());
+    Some(long_run::seconds_with_packets(args, scenario, schemes, seeds)?[1])
 }
 
 /// Whether no result is on sale, and the lossless watchdog has shaped one. Lost messages come first.
