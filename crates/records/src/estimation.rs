@@ -49,6 +49,9 @@ pub struct Gap {
     /// The only tags whose figures it affects, besides those of the whole run. If there are none, it affects all.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub tags: Vec<String>,
+    /// In the runs of commit 8e71031c, this takes the place of `tags`. It stands for all the tags of its job too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub load: Option<String>,
 }
 
 /// What a [`Gap`] can do to the figures.
@@ -106,6 +109,6 @@ impl Estimation {
 impl Gap {
     /// Returns a gap that affects every load.
     pub fn new(reason: impl Into<String>, effects: &[Effect]) -> Self {
-        Self { reason: reason.into(), effects: effects.to_vec(), tags: Vec::new() }
+        Self { reason: reason.into(), effects: effects.to_vec(), tags: Vec::new(), load: None }
     }
 }

@@ -68,6 +68,9 @@ pub(super) fn widen<'a>(
 fn affects(gap: &Gap, key: &MetricKey, run: &Summary) -> bool {
     let has_reads = |load: &Load| load.kind == LoadKind::Reads && gap.tags.contains(&load.tag);
     match (&key.load, key.metric) {
+        (Some(tag), _) if let Some(load) = &gap.load => {
+            tag == load || are_of_one_job([tag, load], run)
+        }
         _ if gap.tags.is_empty() => true,
         (Some(tag), _) => gap.tags.contains(tag),
         (None, Metric::ReadP50 | Metric::ReadP99 | Metric::ReadMax) => {
@@ -75,6 +78,16 @@ fn affects(gap: &Gap, key: &MetricKey, run: &Summary) -> bool {
         }
         (None, _) => true,
     }
+}
+
+/// Returns whether both `tags` are of one job or its traffic, all kinds of which wait for each other.
+fn are_of_one_job(tags: [&String; 2], run: &Summary) -> bool {
+    run.loads.iter().any(|load| match &load.kind {
+        LoadKind::Job { tags: own, .. } => {
+            tags.iter().all(|&it| *it == load.tag || own.contains(it))
+        }
+        _ => false,
+    })
 }
 
 /// Returns whether a `metric` counts the events that an `effect` allows.
@@ -262,4 +275,20 @@ fn least_bus_bytes<'a>(loads: impl Iterator<Item = &'a Load>) -> Option<f64> {
         _ => None,
     });
     sizes.into_grouping_map().reduce(|a, _, b| a.max(b)).into_values().reduce(f64::min)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stored_gap_of_one_load_leaves_the_other_loads_alone() {
+        let stored = r#"{ "reason": "a wait", "effects": ["worse"], "load": "cache" }"#;
+        let gap: Gap = serde_json::from_str(stored).unwrap();
+        let affected = [Some("cache"), Some("loader"), None].map(|tag| {
+            let key = MetricKey { load: tag.map(str::to_owned), metric: Metric::ReadP99 };
+            affects(&gap, &key, &Summary::default())
+        });
+        assert_eq!(affected, [true, false, true]);
+    }
 }
