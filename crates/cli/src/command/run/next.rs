@@ -52,11 +52,22 @@ impl NextStep {
         if !chosen.broken_promises.is_empty() {
             return Self::new("to see what failed the check", [format!("check {dir}")]);
         }
+        Self::after_choice(args, scenario, own, results, (chosen, is_folder))
+    }
+
+    /// Does as [`Self::after`], once the verdict has `chosen` a scheme that kept the promises.
+    fn after_choice(
+        args: &Args,
+        scenario: Option<&Scenario>,
+        own: &[Run],
+        results: &Results,
+        (chosen, is_folder): (&SchemeResult, bool),
+    ) -> Self {
+        let (verdict, dir) = (results.verdict(), quoted_path(results.dir()));
         let run = results.runs().iter().find(|run| run.scheme() == chosen.scheme);
         let file = run.expect("a ranked scheme has runs").dir().join("scenario.toml");
-        let resolved = quoted_path(&file);
         // A folder that was resumed alone has no flags, but each of its runs has a whole scenario.
-        let inputs = if is_folder { vec![resolved.clone()] } else { inputs(args) };
+        let inputs = if is_folder { vec![quoted_path(&file)] } else { inputs(args) };
         let again = |verb: &str, schemes: &[String], more: Vec<String>| -> Vec<String> {
             let words = [verb.to_owned()].into_iter().chain(inputs.clone());
             words.chain(scheme_flags(schemes, args)).chain(more).chain(resources(args)).collect()
