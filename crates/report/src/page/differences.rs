@@ -85,12 +85,12 @@ fn metric_row(change: &Change) -> Markup {
     };
     let detail =
         |text: Option<&String>| html! { @if let Some(text) = text { span.detail { (text) } } };
-    let [first, second] =
-        [&change.before, &change.after].map(|it| it.as_ref().and_then(|it| it.basis.as_ref()));
+    let [first, second] = [&change.before, &change.after]
+        .map(|it| Some(format!("({})", it.as_ref()?.basis.as_ref()?)));
     html! { tr {
         td { (title) }
-        td { (before) (detail(first)) }
-        td { (after) (detail(second)) }
+        td { (before) (detail(first.as_ref())) }
+        td { (after) (detail(second.as_ref())) }
         td { (by) (detail(interval(change).as_ref())) }
         td class=(class) { (finding) }
     } }
