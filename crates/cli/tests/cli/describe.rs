@@ -115,6 +115,24 @@ fn the_census_of_a_stopped_run_counts_what_it_sends_by_then() {
 }
 
 #[test]
+fn a_stopped_job_is_counted_even_if_a_rank_has_no_nic() {
+    let [early, late] = ["100us", "10ms"].map(|until| {
+        let text = format!(
+            "until = '{until}'\n\
+             servers = {{ count = 2, gpus = 2, nics = 1 }}\n\
+             topology = {{ kind = 'rail-optimised', servers_per_leaf = 1 }}\n\
+             [[jobs]]\nranks = '0-3'\ncompute.forward = '10us'\n\
+             model = {{ parameters = 2e4, layers = 4, hidden = 64, sequence = 8 }}\n\
+             parallelism = {{ pipeline = 4, micro_batches = 8 }}"
+        );
+        let request = Request { text: Some(text), ..Request::default() };
+        let experiment = Scenario::load(&request).unwrap().build("dcqcn", 1).unwrap();
+        Census::until_stopped(&experiment).messages / Census::of(&experiment).messages
+    });
+    assert!(0.0 < early && early < 1.0 && late == 1.0, "{early}, {late}");
+}
+
+#[test]
 fn the_census_of_a_stopped_job_allows_for_its_computation_and_its_pipeline() {
     for until in ["until=2ms", "until=5ms", "until=20ms"] {
         let test_dir = TestDir::new();

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use super::graph::Series;
 use super::{Job, OpKind, Slot};
 use crate::topology::Topology;
-use crate::units::{Bytes, Duration, Time};
+use crate::units::{Bytes, Duration, Rate, Time};
 use crate::workload::Load;
 
 const MAX_RANKS: usize = 64;
@@ -24,11 +24,11 @@ enum Queue {
     Communicator(Slot),
 }
 
-/// An operation of the first iteration. Its times count from the start of that.
+/// An operation of the first iteration. Its times count from the start of that, and their sums saturate.
 struct Span {
     traffic: u32,
     bytes: Bytes,
-    begins: Duration,
+    begins: Time,
     lasts: Duration,
 }
 
@@ -36,14 +36,15 @@ impl Job {
     /// Returns about which share of each kind of traffic is sent before `stop`.
     pub(crate) fn shares_sent_by(&self, stop: Time, load: &Load, topology: &Topology) -> Vec<f64> {
         let spans = self.schedule(load, topology);
-        let period = spans.iter().map(|it| it.begins + it.lasts).max().unwrap_or_default();
+        let period =
+            spans.iter().map(|it| it.begins + it.lasts).fold(Time::ZERO, Time::max) - Time::ZERO;
         let iterations =
             (stop.max(self.start) - self.start).ratio(period.max(Duration::from_picos(1)));
-        let rest = period.scaled(iterations.fract());
+        let rest = Time::ZERO + period.scaled(iterations.fract());
         let mut totals = vec![(0.0, 0.0); self.programs.traffic.len()];
         for Span { traffic, bytes, begins, lasts } in spans {
             if let Some((sent, all)) = totals.get_mut(traffic as usize) {
-                let done = rest.saturating_sub(begins).ratio(lasts.max(Duration::from_picos(1)));
+                let done = (rest - begins).ratio(lasts.max(Duration::from_picos(1)));
                 *sent += bytes.as_f64() * done.min(1.0);
                 *all += bytes.as_f64();
             }
@@ -59,12 +60,19 @@ impl Job {
         let (ranks, mut spans) = (self.representatives(), Vec::new());
         let roots =
             ranks.iter().flat_map(|&rank| self.roots(rank).iter().map(move |&it| (rank, it)));
-        let mut ready = BinaryHeap::from_iter(roots.map(|place| Reverse((Duration::ZERO, place))));
+        let mut ready = BinaryHeap::from_iter(roots.map(|place| Reverse((Time::ZERO, place))));
         let (mut free_at, mut unmatched) = (BTreeMap::new(), BTreeMap::new());
-        let mut waiting = BTreeMap::<Place, (usize, Duration)>::new();
+        let mut waiting = BTreeMap::<Place, (usize, Time)>::new();
+        // A GPU that has no NIC sends through that of another.
+        let fastest = topology
+            .hosts()
+            .map(|it| topology.nic_rate(it))
+            .fold(Rate::default(), |a, b| if b > a { b } else { a });
         while let Some(Reverse((mut begins, place @ (rank, index)))) = ready.pop() {
+            let own = topology.nic_rate(load.hosts[rank as usize]);
+            let rate = if own > Rate::default() { own } else { fastest };
             let (op, lasts) =
-                (self.programs.op(rank, index), self.time_alone(place, load, topology));
+                (self.programs.op(rank, index), self.time_alone(place, rate, load, topology));
             let (mut queue, mut other_end) = (None, None);
             match op.kind {
                 OpKind::Compute { duration: Duration::ZERO, .. } | OpKind::Write { .. } => {}
@@ -84,7 +92,7 @@ impl Job {
                 }
             }
             if let Some(queue) = queue {
-                let free_at: &mut Duration = free_at.entry((rank, queue)).or_default();
+                let free_at = free_at.entry((rank, queue)).or_insert(Time::ZERO);
                 begins = begins.max(*free_at);
                 *free_at = begins + lasts;
             }
@@ -131,10 +139,15 @@ impl Job {
             [position as usize]
     }
 
-    /// Returns how long an operation takes if it has the links of its ranks to itself.
-    fn time_alone(&self, (rank, index): Place, load: &Load, topology: &Topology) -> Duration {
-        let on_network =
-            |bytes| topology.nic_rate(load.hosts[rank as usize]).byte_time().times(bytes);
+    /// Returns how long an operation takes if it has the links of its ranks to itself, and its NIC has this `rate`.
+    fn time_alone(
+        &self,
+        (rank, index): Place,
+        rate: Rate,
+        load: &Load,
+        topology: &Topology,
+    ) -> Duration {
+        let on_network = |bytes| rate.byte_time().times(bytes);
         let kind = self.programs.op(rank, index).kind;
         let plan = self.exchange_of(load, 0, rank, index).and_then(|it| it.plan);
         match (kind, plan.map(|it| &self.exchanges.plans[it as usize])) {
