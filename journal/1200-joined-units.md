@@ -49,8 +49,9 @@ On the corpus's first half, only the runs of over 100 GB change. These are the e
 | Before | 0.5%, 1.4% | 3.4%, 7.1% | 5.3%, 18% | 1.9%, 4.8% | 12%, 37% | 2.2%, 6.6% |
 | After | 0.6%, 1.9% | 3.9%, 8.9% | 4.4%, 7.5% | 1.7%, 4.7% | 9.4%, 20% | 1.6%, 1.8% |
 
-**One scenario got clearly worse.** In `hall-41` under DCQCN, congested all-to-alls take half of the experts' iteration. It was 3% too long, and is now 9% too short. With joined units and no bundles it is 1% too long, and the pass takes half as long again.
-The members of a bundle would each get their own CNPs, and the slowest would hold the unit up. `hall-512` is 1.5% too fast, probably for that reason.
+**Bundles end at their first CNP.** In `hall-41` under DCQCN, congested all-to-alls take half of the experts' iteration. It was 3% too long, and with lasting bundles 9% too short. With joined units and no bundles it is 1% too long, and the pass takes half as long again.
+The members of a bundle would each get their own CNPs, and the slowest would hold the unit up. So the members now send later units by themselves. That iteration is then 1% too long, and the sprayed job of [journal 1202](1202-bit-errors-and-rails.md) takes 90 ms in place of 50, where packets take 81.
+The slices of all-to-alls cost about as much as before. All other figures for DCQCN here and in journal 1203 are from before this change.
 
 ## What failed
 

@@ -57,6 +57,20 @@ impl Spread {
         Self { members, carriers, units: 0, is_recorded: false }
     }
 
+    /// Returns whether a CNP has been sent to any bundle. Each member would have had other CNPs, and the slowest would hold its
+    /// unit up.
+    pub fn has_had_cnps(&self, qps: &[Qp]) -> bool {
+        let mut bundles = self.carriers.iter().filter(|it| it.members.len() > 1);
+        bundles.any(|it| qps[it.slot as usize].control.has_had_cnps())
+    }
+
+    /// Returns the spread in which every member sends for itself. The bundles only finish the pieces that they have.
+    #[cold]
+    pub fn without_bundles(&self) -> Self {
+        let alone = |&slot: &u32| Carrier { slot, members: smallvec![slot] };
+        Self { carriers: self.members.iter().map(alone).collect(), ..self.clone() }
+    }
+
     /// Deals the slices of a `unit` evenly to the members. If some must get more, that is other ones each time.
     pub fn cut(&mut self, unit: &ReadyMessage) -> SmallVec<[Piece; 2]> {
         let (slices, all) = (u64::from(unit.slices()), self.members.len() as u64);

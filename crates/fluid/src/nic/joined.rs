@@ -23,9 +23,12 @@ impl Nic {
     pub(super) fn post_joined(&mut self, post: Post, channels: Channels, cx: &Context<'_>) {
         let key = (key_of(&post.ready), channels.len() as u8, channels.clone().next_back());
         let index = match self.spread_indexes.get(&key) {
-            Some(&index) => index,
-            None => {
-                let spread = self.open_spread(&post.ready, channels, cx);
+            Some(&index) if !self.spreads[index as usize].has_had_cnps(&self.qps) => index,
+            earlier => {
+                let spread = match earlier {
+                    Some(&index) => self.spreads[index as usize].without_bundles(),
+                    None => self.open_spread(&post.ready, channels, cx),
+                };
                 self.spread_indexes.insert(key, self.spreads.len() as u32);
                 self.spreads.push(spread);
                 self.spreads.len() as u32 - 1

@@ -297,6 +297,10 @@ impl Control {
         }
     }
 
+    pub fn has_had_cnps(&self) -> bool {
+        self.next_cnp > 0
+    }
+
     pub(super) fn awaits_feedback(&self) -> bool {
         !self.cnps.is_empty() || !self.acks.is_empty()
     }
