@@ -290,6 +290,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A sampled run took the time paused of a part of a read for that of the whole](sampled-run-takes-a-part-of-a-read-for-the-whole.md)
 - [The estimate of a run's time ignored `until`](estimates-ignore-until.md)
 - [A sampled run said that a sound fabric had delivered out of order](windows-report-messages-out-of-turn.md)
+- [A sampled run surely passed a small read beside background traffic under DCTCP](sampled-run-surely-passes-a-small-read-under-dctcp.md)
 
 ## Metrics, verdicts, causes and pages
 
