@@ -8,7 +8,7 @@ use tokio::time::sleep;
 use super::Worker;
 use super::supervision::AttemptState;
 use crate::WorkerId;
-use crate::api::{AwaitHeirs, WorkerPace};
+use crate::api::{AwaitHeirs, RunPace, WorkerPace};
 use crate::error::Result;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -89,7 +89,7 @@ impl Worker {
         let (attempts, mut speed) = (self.attempts(), self.speed());
         let held = attempts.iter().map(|(&id, held)| (id, &*held.state));
         let held =
-            Vec::from_iter(held.filter(|(_, it)| it.is_running.load(Relaxed) && it.can_move));
+            Vec::from_iter(held.filter(|(_, it)| it.is_running.load(Relaxed) && it.is_whole));
         let shares = Vec::from_iter(held.iter().filter_map(|(_, state)| {
             let share = state.gauge().count_work(speed.of_core())?;
             // The threads of other runs also wait for each other, or for helpers.
@@ -97,10 +97,12 @@ impl Worker {
             (is_telling && !self.cores.is_overbooked()).then_some(share)
         }));
         speed.update(&shares);
-        let runs = held
-            .iter()
-            .filter(|(_, it)| it.gauge().age() >= SHARE_FOR / 2)
-            .map(|(id, it)| it.gauge().pace(*id, it.threads.load(Relaxed), speed.of_thread()));
+        let runs = held.iter().filter(|(_, it)| it.gauge().age() >= SHARE_FOR / 2);
+        let runs = runs.map(|(id, it)| {
+            let pace = it.gauge().pace(*id, it.threads.load(Relaxed), speed.of_thread());
+            // A run without checkpoints would begin again, so it moves only if it is stalled.
+            RunPace { work_left: pace.work_left.filter(|_| it.has_checkpoints), ..pace }
+        });
         let pace = WorkerPace { speed: speed.of_thread(), runs: runs.collect() };
         if super::pace::is_news(&self.told_pace(), &pace) {
             *self.told_pace() = pace;

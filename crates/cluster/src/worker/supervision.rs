@@ -41,8 +41,8 @@ pub(super) struct AttemptState {
     pub began: Instant,
     /// Whether it can store a checkpoint when it is asked to.
     pub has_checkpoints: bool,
-    /// Whether it also has its run to itself, so that an heir can take that over.
-    pub can_move: bool,
+    /// Whether it has its run to itself, so that an heir can take that over.
+    pub is_whole: bool,
     /// See [`crate::api::Interrupt::partial_gang`].
     pub partial_gang: OnceLock<usize>,
     pub tenths: AtomicU8,
@@ -73,8 +73,7 @@ impl AttemptState {
         &Assignment { sweep, is_interactive, ref job, ref role, work_done, .. }: &Assignment,
         cores: &Cores,
     ) -> Self {
-        let has_checkpoints = !matches!(role, Role::Helper(_) | Role::Follower(_))
-            && job.job_options.checkpoint_every != Some(Recovery::NEVER);
+        let leads = !matches!(role, Role::Helper(_) | Role::Follower(_));
         Self {
             sweep,
             is_interactive,
@@ -83,8 +82,8 @@ impl AttemptState {
             has_windows: AtomicBool::new(false),
             is_narrowed: AtomicBool::new(false),
             began: Instant::now(),
-            has_checkpoints,
-            can_move: has_checkpoints && job.job_options.followers == 0,
+            has_checkpoints: leads && job.job_options.checkpoint_every != Some(Recovery::NEVER),
+            is_whole: leads && job.job_options.followers == 0,
             partial_gang: OnceLock::new(),
             tenths: AtomicU8::new(0),
             so_far: watch::Sender::new(None),
@@ -110,8 +109,9 @@ impl AttemptState {
 
     /// Whether it would use cores that are idle.
     pub fn can_grow(&self) -> bool {
+        let can_move = self.is_whole && self.has_checkpoints;
         let has_use = self.has_windows.load(Relaxed)
-            || self.can_move && self.threads.load(Relaxed) < self.gauge().useful_threads;
+            || can_move && self.threads.load(Relaxed) < self.gauge().useful_threads;
         self.is_interactive && has_use && !self.is_narrowed.load(Relaxed) && self.is_staying()
     }
 

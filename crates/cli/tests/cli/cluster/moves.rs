@@ -138,6 +138,19 @@ fn a_run_whose_process_hangs_is_taken_over_by_an_idle_worker() {
 }
 
 #[test]
+fn a_run_without_checkpoints_whose_process_hangs_begins_again_on_an_idle_worker() {
+    let cluster = with_a_long_scenario();
+    let first = cluster.start(WORKER);
+    let run = cluster.start("run long.toml --checkpoint-every never --out there");
+    cluster.wait_for_progress();
+    signal(child_of(first.child.id()).unwrap(), Signal::STOP);
+
+    let _second = cluster.start(WORKER);
+    run.wait().exits(0);
+    assert_eq!(causes(&cluster.runs()[0]), [Cause::Released, Cause::Committed]);
+}
+
+#[test]
 fn owners_take_turns_at_one_core_and_a_short_run_gets_in_between() {
     let cluster = with_a_long_scenario();
     let _worker = cluster.start(WORKER);
