@@ -336,6 +336,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - 941 [Servers without the token](941-servers-without-the-token.md)
 - 1220 [Runs that move](1220-runs-that-move.md)
 - 1221 [Measuring moves and large sweeps](1221-measuring-moves-and-large-sweeps.md)
+- 1270 [An outside check of runs that move](1270-checking-runs-that-move.md)
 
 ## The live fabric
 
@@ -399,3 +400,4 @@ One file for each design decision: the problem, the options with their numbers, 
 - 900 [CI in 12 minutes: stages side by side, and a process for each test](900-ci-side-by-side.md)
 - 901 [The release build takes 24.5 CPU-minutes, and misses the goal of 15](901-the-release-builds-cpu-time.md)
 - 985 [Trying to break the corrected answers](985-trying-to-break-the-corrected-answers.md)
+- 1275 [An outside test of the new core, the estimates, figures so far and `compare`](1275-an-outside-test-of-the-new-core-and-estimates.md)

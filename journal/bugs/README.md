@@ -909,6 +909,8 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A server with an empty disk gave a removed one the hand-over key](empty-server-gives-a-removed-one-the-hand-over-key.md)
 - [A server with an old or empty disk trusted a removed server's file](old-disk-trusts-a-removed-servers-file.md)
 - [A sweep that was handed over failed if another departing server had its files](handed-over-sweep-fails-if-another-server-has-its-files.md)
+- [A move during a short outage of the servers lost the run's work](a-move-during-a-short-outage-loses-the-runs-work.md)
+- [A run that took turns with another owner's never ended](a-run-that-takes-turns-never-ends.md)
 
 ## The live fabric
 
