@@ -146,6 +146,7 @@ fn a_run_under_way_says_how_far_it_has_come() {
     wait_for("progress", || is_part_way(site.get("/runs?state=running")).then_some(()));
     let page = site.get("/run?run=o/dcqcn/seed-1");
     assert!(page.contains(". It began ") && !page.contains("no result"), "{page}");
+    assert!(is_part_way(page));
 }
 
 #[test]
