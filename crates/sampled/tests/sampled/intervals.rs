@@ -91,11 +91,9 @@ fn a_few_reads_can_meet_the_deepest_queue_of_another_load() {
         let packets = run_under(scheme, text, &[]).metrics.get(ReadMax).unwrap();
         for engine in [FLUID, SAMPLED] {
             let outcome = run_under(scheme, text, engine);
-            let Some(evidence) = outcome.sources[&ReadMax.into()].evidence else { continue };
-            assert!(
-                packets <= evidence.core[1].0,
-                "{scheme} {seed}: {packets} is beyond {evidence:?}"
-            );
+            let evidence = outcome.sources[&ReadMax.into()].evidence;
+            let high = evidence.map_or(interval(&outcome, ReadMax)[1], |it| it.core[1].0);
+            assert!(packets <= high, "{scheme} {seed}: {packets} is beyond {high}");
         }
     }
 }
@@ -108,7 +106,11 @@ fn an_unsure_limit_on_a_few_reads_is_decided_by_packets_from_the_start() {
         let text = small_read_beside_background(seed, within)
             + &format!("requirements.read_max = 'under {limit}us'");
         let packets = run_under(scheme, &text, &[]).metrics.get(ReadMax).unwrap();
-        assert_eq!(interval(&run_under(scheme, &text, SAMPLED), ReadMax), [packets; 2], "{scheme}");
+        let [fluid, sampled] = [FLUID, SAMPLED].map(|it| run_under(scheme, &text, it));
+        assert_eq!(sampled.metrics.get(ReadMax), Some(packets), "{scheme}");
+        assert_eq!(interval(&sampled, ReadMax), [packets; 2], "{scheme}");
+        let [low, high] = interval(&fluid, ReadMax);
+        assert!((low..=high).contains(&packets), "{scheme}: {low} to {high} for {packets}");
     }
 }
 

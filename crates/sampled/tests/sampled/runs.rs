@@ -148,7 +148,13 @@ fn the_intervals_meet_the_range_of_the_packet_runs() {
         // So few reads can meet the deepest queue of another load, or miss it.
         let queue_ns = sampled.summary.estimation.as_ref().unwrap().longest_queueing_ns as f64;
         let luck = if metric == Metric::ReadP99 { queue_ns } else { 0.0 };
-        let is_narrow = high - luck <= 2.0 * (low + luck);
+        let mut is_narrow = high - luck <= 2.0 * (low + luck);
+        if metric == Metric::ReadP99 {
+            // These bounds do not grow with the queue that the run reports. Two unlucky cuts cost DCQCN just under 450 µs.
+            let own = sampled.sampling().estimates["read_p99"];
+            let [of_windows, _] = own.doubt.unwrap().core;
+            is_narrow &= high <= 2.0 * of_windows && low >= of_windows.min(own.figure - 450e3);
+        }
         assert!(
             figures.iter().any(|&it| it >= low)
                 && figures.iter().any(|&it| it <= high)
