@@ -242,11 +242,23 @@ impl<'a> FabricEvidence<'a> {
         let range = Range { low, high: high.min(1.0), ..Range::exactly(figure) };
         // Senders that recover together can cause pauses that the fluid model lacks, and no window then goes there.
         let is_untested = worst.is_none() && self.run.may_pause && self.run.has_lasting_rate_cuts();
-        // Parts of the worst operation set neither end for the share of the whole.
+        // Parts of the worst operation set no upper end for the share of the whole. They set a lower one only if they had
+        // pauses, and are not of a collective.
         if is_untested || worst.is_some_and(|it| !is_seen(it)) {
-            return self.run.with_fluid_interval(range, key);
+            let wide = self.run.with_fluid_interval(range, key);
+            let has_lower_end = paused > 0.0 && self.is_of_single_operation(key, fluid);
+            return Range { low: if has_lower_end { range.low } else { wide.low }, ..wide };
         }
         range
+    }
+
+    /// Returns whether the `fluid` share is that of a read, a write or a message. A share of the whole run names no load,
+    /// so this looks for one that has it.
+    fn is_of_single_operation(&self, key: &MetricKey, fluid: f64) -> bool {
+        self.run.metrics.iter().any(|(other, share)| {
+            let counts = other.metric == key.metric && (key.load.is_none() || other == key);
+            counts && share >= fluid && !self.has_long_operations(other)
+        })
     }
 
     /// Returns the largest share of time paused in any window. An operation that a window has cut off is taken to last as long
