@@ -401,3 +401,4 @@ One file for each design decision: the problem, the options with their numbers, 
 - 901 [The release build takes 24.5 CPU-minutes, and misses the goal of 15](901-the-release-builds-cpu-time.md)
 - 985 [Trying to break the corrected answers](985-trying-to-break-the-corrected-answers.md)
 - 1275 [An outside test of the new core, the estimates, figures so far and `compare`](1275-an-outside-test-of-the-new-core-and-estimates.md)
+- 1280 [A review of the tests that changed with the new packet core](1280-review-of-changed-tests.md)
