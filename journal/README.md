@@ -209,6 +209,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1202 [Bit errors, rails, and the corpus's worst errors](1202-bit-errors-and-rails.md)
 - 1203 [The speed of the fluid pass](1203-the-speed-of-the-pass.md)
 - 1260 [Where the time of the main job goes](1260-where-the-time-of-the-main-job-goes.md)
+- 1261 [Every packet of `hall-16k`](1261-every-packet-of-the-hall.md)
 
 ## Metrics, verdicts, causes and pages
 
