@@ -96,6 +96,6 @@ The work now fits the goal, and the sharing of cores and memory does not.
   Such runs also borrowed the cores of those that had ended, ahead of the runs that had just begun. They no longer do, but that change has not been timed. One pool of cores for the windows of all runs has not been built.
 - **The longest runs went last.** Which runs get memory first is a race, and those of `hpcc` lost it. They should go first.
 - **A pass cannot use many cores.** From 1,400 s on, the last two passes had all 32, which spun or idled for 65% of the time.
-- **HPCC's pass** still has the most work. [Journal 1203](1203-the-speed-of-the-fluid-pass.md) has what is left in it.
+- **HPCC's pass** still has the most work. [Journal 1203](1203-the-speed-of-the-pass.md) has what is left in it.
 
 A machine on which all twelve runs begin at once was not tried.
