@@ -645,9 +645,7 @@ impl QueuePair {
     #[inline]
     pub fn check_invariants(&self, depth: CheckDepth) -> Checked {
         self.send_queue.check_invariants(depth)?;
-        if depth == CheckDepth::Full
-            && let Some(sprayer) = &self.sprayer
-        {
+        if let Some(sprayer) = &self.sprayer {
             sprayer.check_invariants()?;
         }
         if let Some(account) = self.credit_account() {
