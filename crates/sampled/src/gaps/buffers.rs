@@ -67,6 +67,11 @@ pub(super) fn find(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
         "a lossy queue can fill, and single packets decide what is lost there",
         ANY_OVERFLOW,
     );
+    find_at_slow_receivers(fabric, usage, gaps);
+}
+
+fn find_at_slow_receivers(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
+    let (settings, priorities) = (&fabric.settings, &usage.observed.priorities);
     let has_slow_receiver =
         usage.busy_nodes.iter().any(|&it| settings.nic.receive_rate(it).is_some());
     gaps.add_if(
