@@ -3,9 +3,9 @@
 //! An error is counted in units of its figure's [scale](Width::scale), and a width is a quantile of their sizes.
 //! The large errors are too few to show a side, so an interval reaches as far each way.
 //!
-//! - The halls give rows that hold [`IN_HALLS`] of their figures. Such a row is only for runs that are like those halls.
+//! - The halls give rows that hold `IN_HALLS` of their figures. Such a row is only for runs that are like those halls.
 //! - All scenarios together give rows for any run. A wrong mark must be far rarer there than one in as many scenarios as
-//!   we can run, so the tail of the errors is extended to [`IN_ANY_RUN`].
+//!   we can run, so the tail of the errors is extended to `IN_ANY_RUN`.
 
 use std::collections::BTreeSet;
 use std::f64::consts::LN_2;
