@@ -291,6 +291,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [The estimate of a run's time ignored `until`](estimates-ignore-until.md)
 - [A sampled run said that a sound fabric had delivered out of order](windows-report-messages-out-of-turn.md)
 - [A sampled run surely passed a small read beside background traffic under DCTCP](sampled-run-surely-passes-a-small-read-under-dctcp.md)
+- [An estimate priced an unlikely timeout at nothing](an-estimate-prices-an-unlikely-timeout-at-nothing.md)
 
 ## Metrics, verdicts, causes and pages
 

@@ -21,6 +21,9 @@ pub struct Estimation {
     /// The built-in scheme or the plug-in that the run's scheme is based on.
     #[serde(default)]
     pub scheme: String,
+    /// The timeout that a link which fails can cost a load. The gaps have it only if it is likely enough to matter for a mark.
+    #[serde(default)]
+    pub possible_timeout_ns: u64,
     /// What packets can do in this run, and the estimates do not show.
     pub gaps: Vec<Gap>,
     /// The percentiles of reads and writes that waits behind other loads can decide, by the key of their figure.
@@ -96,13 +99,15 @@ pub enum Effect {
 }
 
 impl Estimation {
-    /// Returns by how much the [stalls](Effect::Stall) of any load can be longer than in the fluid model.
+    /// Returns by how much the [stalls](Effect::Stall) of any load can be longer than in the fluid model, even with
+    /// very bad luck. An expected cost must allow for that.
     pub fn longest_stall_ns(&self) -> u64 {
         let of_effect = |effect: &Effect| match *effect {
             Effect::Stall { longer_ns, .. } => longer_ns,
             _ => 0,
         };
-        self.gaps.iter().flat_map(|gap| &gap.effects).map(of_effect).max().unwrap_or(0)
+        let of_gaps = self.gaps.iter().flat_map(|gap| &gap.effects).map(of_effect);
+        of_gaps.fold(self.possible_timeout_ns, u64::max)
     }
 }
 

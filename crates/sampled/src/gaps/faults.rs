@@ -36,7 +36,8 @@ const MAX_LOSS: f32 = 1e-3;
 const CUT_OFF: &str = "a fault cuts hosts off, and luck decides how many timeouts that costs";
 
 /// This must follow the other gaps, because traffic that can be any amount late can meet a fault in any phase.
-pub(super) fn find(evidence: &Evidence<'_>, gaps: &mut Gaps) {
+/// Returns the timeout that a load can meet, however unlikely that is.
+pub(super) fn find(evidence: &Evidence<'_>, gaps: &mut Gaps) -> Duration {
     let Evidence { experiment, usage, .. } = *evidence;
     let (fabric, settings) = (&experiment.fabric, &experiment.fabric.settings);
     uneven_spraying(evidence, gaps);
@@ -93,6 +94,7 @@ pub(super) fn find(evidence: &Evidence<'_>, gaps: &mut Gaps) {
         &[Effect::Worse, Effect::Better, Effect::Drops, Effect::Undelivered],
     );
     gaps.add_if(outage.is_some(), CUT_OFF, &[Effect::Drops]);
+    if has_crossings { longest_rto(evidence) } else { Duration::ZERO }
 }
 
 /// Returns whether the routes allow a cycle of pauses even when they have converged.

@@ -81,7 +81,7 @@ pub(crate) fn find(evidence: &Evidence<'_>) -> Estimation {
     windows::find(evidence, &mut gaps);
     // A figure is given the first reason that moves it, and a fault is the likeliest cause of what windows have shown.
     let others = gaps.0.len();
-    faults::find(evidence, &mut gaps);
+    let possible_timeout = faults::find(evidence, &mut gaps);
     gaps.0.rotate_left(others);
     gaps.add_if(
         experiment.fabric.settings.until.is_some_and(|it| may_last(it, usage, &gaps)),
@@ -98,6 +98,7 @@ pub(crate) fn find(evidence: &Evidence<'_>) -> Estimation {
         scheme: fabric.scheme.name().to_owned(),
         step_ns: usage.observed.step.as_nanos(),
         step_bytes: usage.switches.iter().map(|it| it.step_bytes as u64).max().unwrap_or(0),
+        possible_timeout_ns: possible_timeout.as_nanos(),
         gaps: gaps.0,
         waiting: evidence.waiting.clone(),
     }
