@@ -154,6 +154,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1143 [The costs behind `describe`, after the new core](1143-the-costs-behind-describe.md)
 - 1240 [Where a run's figures so far come from](1240-figures-so-far.md)
 - 1241 [The time left](1241-the-time-left.md)
+- 1290 [The slices take just over half their time, and whole commands gain up to a quarter](1290-the-new-core-against-its-goals.md)
 
 ## The fluid and sampled engines
 
