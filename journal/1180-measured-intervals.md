@@ -58,12 +58,32 @@ The campaign of [journal 530](530-gaps.md) then ran on seeds 910001 to 910600, n
 Of 9,563 intervals of each engine, 2 fluid ones and no sampled one missed the packets' range. 53% of the sampled marks were unsure, against about 48% before, and 94% of the fluid ones.
 Other seeds gave two contradictions, and both are fixed. In 772098 the fluid model had a peak under RCCC that was six times that of packets, so a fluid peak now has no lower end. In 772279 a slow receiver paused only with packets, which is now a gap.
 
-The second half has not been looked at. Its heavy halls were drawn and run, and only their schemes, faults and costs were read.
+## The second half
+
+The table was then measured again, on the final fluid model and 2,000 small scenarios. DCQCN's iterations now get 7.5% of their network part and 1.5 times their spread, in place of the 27% above. The campaign has not been repeated with that table.
+
+The second half was run once with it, and nothing was tuned afterwards. It has 46 scenarios, and each figure had one limit. These counts include the gaps.
+
+| | Goal | Fluid | Sampled | Sampled as if large |
+|---|--:|--:|--:|--:|
+| Marks decided, of 256 | 90% | 54% | **61%** | 56% |
+| Error in nine figures of ten: iteration time | 2% | 1.1% | 0.9% | 1.0% |
+| Bus bandwidth | 10% | 10.0% | 6.3% | 9.6% |
+| Read p99 | 10% | 25% | **18%** | **30%** |
+| Worst error: iteration time | | −74% | −73% | +5% |
+| Bus bandwidth | | +29% | +30% | +33% |
+| Read p99 | | +172% | +107% | +101% |
+| Intervals without an end | | 66 | 55 | 60 |
+| Intervals that miss the packets' range | | 9 | 5 | 7 |
+| Contradicted marks | 0 | **1** | 0 | 0 |
+| Unsure marks on deadlocks, of 46 | | 35 | 9 | 10 |
+
+The baseline was 20% of the sampled marks, on the light halls alone. Gaps still decide the result: of the 100 unsure sampled marks, up to 55 have no end, and many of the others allow for a timeout of 4.3 s that no packet run met.
+The contradicted mark is the read tail of `hall-24` under HPCC, which is [a known issue](../known-issues/README.md).
 
 ## What stands in the way
 
-- The table was measured before the fluid model joined the channels of all-to-alls and rings, and before cores held the fluid figure. Which figures were tested was filled in by their metric. It must be renewed.
 - The rows of the fluid engine are measured with short steps only, while a very large run takes long ones.
-- The rows for any run extend a tail from 1,200 scenarios, none of which has a flow file or inference.
+- The rows for any run extend a tail from 2,000 scenarios, none of which has a flow file or inference.
 - Shares and counts keep five constants in `combine/fabric.rs` and `estimates.rs`, since their error is no factor. Three more shape the figures: the fluid model counts as four windows, likeness is a fourth power, and a figure is tested from a likeness of one half.
 - Of the [expected failures](962-expected-failures-of-the-estimates.md), `all_to_all_on_a_chain_under_hpcc` is now right. The other 22 have no end to their interval because of a gap, which no width can give them.
