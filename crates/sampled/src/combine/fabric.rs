@@ -204,7 +204,7 @@ impl<'a> FabricEvidence<'a> {
     /// The share is that of one operation. If a window held it, the figure is the largest share in any window, or halfway
     /// from there to a larger fluid share.
     /// Otherwise it stays the `fluid` share, unless a window has a larger one. The interval also holds the fluid share,
-    /// scaled by how much longer the packets were paused.
+    /// scaled by how much longer the packets were paused, and the [share without a hand-over](Self::share_from_start).
     fn paused_share(&self, key: &MetricKey, fluid: f64) -> Range {
         if self.run.summary.lossless_priorities.is_empty() {
             return Range::exactly(0.0);
@@ -214,7 +214,7 @@ impl<'a> FabricEvidence<'a> {
         let scaled = (fluid * ratio).min(1.0);
         let during = self.run.sources.get(key).and_then(|it| it.during_ns);
         let worst = during.map(|(from_ns, until_ns)| Span::of_nanos(from_ns, until_ns));
-        let seen = self.share_of_whole(key, worst);
+        let seen = self.share_of_whole(key, worst, self.samples.iter());
         let is_seen =
             |span| self.samples.iter().any(|it| it.share >= 1.0 && it.window.span.contains(span));
         let range = match worst {
@@ -232,43 +232,44 @@ impl<'a> FabricEvidence<'a> {
         // An operation that a window has cut off may also end just after it.
         let of_part =
             if worst.is_some() && self.has_long_operations(key) { 0.0 } else { self.most(key) };
+        // A solo lacks the other loads, which may slow its senders before they cause a pause. So windows must agree with it.
+        let low = range.low.min(seen).min(self.share_from_start(key, worst));
         let Range { figure, low, high, .. } =
-            Range { high: range.high.max(of_part), ..range }.widened(NOISE_OF_SHARES);
-        let (low, high) = (low - MIN_NOISE_OF_SHARES, high + MIN_NOISE_OF_SHARES);
-        // Packets need not have the longest pause, even if a window had it, because that inherited its queue.
-        let longest = self.run.metrics.get(Metric::LongestPause).unwrap_or_default();
-        let of_one_pause = worst.map_or(0.0, |it| longest / it.length().as_nanos().max(1) as f64);
-        let low = low.min(figure - of_one_pause).max(0.0);
+            Range { low, high: range.high.max(of_part), ..range }.widened(NOISE_OF_SHARES);
+        let (low, high) = ((low - MIN_NOISE_OF_SHARES).max(0.0), high + MIN_NOISE_OF_SHARES);
         let range = Range { low, high: high.min(1.0), ..Range::exactly(figure) };
         // Senders that recover together can cause pauses that the fluid model lacks, and no window then goes there.
         let is_untested = worst.is_none() && self.run.may_pause && self.run.has_lasting_rate_cuts();
-        // Parts of the worst operation set no upper end for the share of the whole. They set a lower one only if they had
-        // pauses, and are not of a collective.
+        // Parts of the worst operation set no upper end for the share of the whole.
         if is_untested || worst.is_some_and(|it| !is_seen(it)) {
-            let wide = self.run.with_fluid_interval(range, key);
-            let has_lower_end = paused > 0.0 && self.is_of_single_operation(key, fluid);
-            return Range { low: if has_lower_end { range.low } else { wide.low }, ..wide };
+            return Range { low, ..self.run.with_fluid_interval(range, key) };
         }
         range
     }
 
-    /// Returns whether the `fluid` share is that of a read, a write or a message. A share of the whole run names no load,
-    /// so this looks for one that has it.
-    fn is_of_single_operation(&self, key: &MetricKey, fluid: f64) -> bool {
-        self.run.metrics.iter().any(|(other, share)| {
-            let counts = other.metric == key.metric && (key.load.is_none() || other == key);
-            counts && share >= fluid && !self.has_long_operations(other)
-        })
+    /// Returns the largest share of time paused that packets have had from the start of the run, in a window or in the load's solo.
+    ///
+    /// Any later window inherits the fluid model's rates and the phases of its loads. Those decide whether a queue reaches
+    /// XOFF, so such a window repeats the fluid model's pauses and cannot confirm them.
+    fn share_from_start(&self, key: &MetricKey, worst: Option<Span>) -> f64 {
+        let exact = self.share_of_whole(key, worst, self.samples.iter().filter(|it| it.is_exact()));
+        let own = self.solos.iter().filter(|it| it.window.solo_tag() == key.load.as_deref());
+        own.filter_map(|it| it.packets.figures.get(key.metric)).fold(exact, f64::max)
     }
 
-    /// Returns the largest share of time paused in any window. An operation that a window has cut off is taken to last as long
-    /// as the fluid model's `worst`, or else its usual one.
-    fn share_of_whole(&self, key: &MetricKey, worst: Option<Span>) -> f64 {
+    /// Returns the largest share of time paused in these `samples`. An operation that a window has cut off is taken to last
+    /// as long as the fluid model's `worst`, or else its usual one.
+    fn share_of_whole(
+        &self,
+        key: &MetricKey,
+        worst: Option<Span>,
+        samples: impl Iterator<Item = &'a Sample>,
+    ) -> f64 {
         let usual =
             |metric| self.run.metrics.get(MetricKey::of_load(self.run.tag_of(key)?, metric));
         let whole = worst.map(|it| it.length().as_nanos() as f64);
         let whole = whole.or(usual(Metric::ReadP50)).or(usual(Metric::WriteP50));
-        let shares = self.samples.iter().filter_map(|Sample { packets, .. }| {
+        let shares = samples.filter_map(|Sample { packets, .. }| {
             let part = packets.parts_paused.get(&key.to_string()).zip(whole);
             Some(
                 packets.figures.get(key)?

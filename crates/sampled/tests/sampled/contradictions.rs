@@ -474,3 +474,34 @@ fn the_pauses_that_a_window_inherits_set_no_lower_end_for_the_share_of_a_job() {
     let [low, high] = interval(&run_under("dcqcn", text, SAMPLED), key);
     assert!((low..=high).contains(&exact), "{low} to {high} for {exact}");
 }
+
+#[test]
+fn a_window_that_repeats_the_pauses_of_the_fluid_model_does_not_confirm_them() {
+    for seed in [230, 239, 245, 263] {
+        let text = format!(
+            "seed = {seed}
+             switch.buffer = '3MB'
+             topology = {{ kind = 'clos', hosts_per_leaf = 16, leaves = 10, spines = 2, leaf_uplinks = 4, rate = '25Gbps' }}
+             training = [{{ ranks = '36,15,45,33,10,20,13,47', bytes = '8MiB', iterations = 8 }}]
+             background = [{{ hosts = '40,7,38,46,16,19,6,1', load = 0.2, duration = '10ms', bytes = '200kB' }}]
+             requirements.paused_share = 'under 20%'"
+        );
+        let [low, high] = interval(&run_under("dcqcn", &text, SAMPLED), PausedShare);
+        for ns in [699, 700, 701] {
+            let packets = run_under("dcqcn", &text, &[&format!("switch.latency={ns}ns")]);
+            let exact = packets.metrics.get(PausedShare).unwrap();
+            assert!((low..=high).contains(&exact), "seed {seed}: {low} to {high} for {exact}");
+        }
+    }
+}
+
+#[test]
+fn the_pauses_of_a_solo_set_no_lower_end_unless_windows_have_them_too() {
+    let text = "seed = 89
+        switch.buffer = '6MB'
+        topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 2, leaf_uplinks = 4, rate = '100Gbps' }
+        reads = [{ servers = '8,11,27,2,4,13,10,6', clients = '0', count = 30, bytes = '128KiB', within = '2ms' }]
+        training = [{ ranks = '4,13,15,2,12,26,8,23', bytes = '4MiB', iterations = 6, collective = 'all-to-all' }]
+        requirements.paused_share = 'under 20%'";
+    assert_held("dcqcn", text, PausedShare);
+}
