@@ -34,7 +34,7 @@ Sixteen scenarios on b31ad3ba only tested the generator. In *Wide*, 11 of 426 fi
 | Faults 2002 | A share of time paused was 58% to 97%, and 15% with packets | Fixed in 4f2c2a9b, and it passes in the same way |
 | Outside 772098 | A fluid peak queue was 1.6 to 15 MB, and 0.84 MB with packets | Fixed in 47ae709f, and it passes |
 | Outside 772279 | A slow receiver paused for 153 µs with packets, and the sampled run surely passed with no pause. b31ad3ba passes its share too | A gap since 0109e810. The tester has run no build with that commit |
-| Wide 201014 | A share of time paused is 24% to 36%, and 11% to 15% with packets. The generator's limit of 25% did not show that, but 20% does, in b31ad3ba too | **Open:** [a known issue](../known-issues/estimates/sampled-run-surely-fails-a-share-of-time-paused/README.md) |
+| Wide 201014 | A share of time paused is 24% to 36%, and 11% to 15% with packets. The generator's limit of 25% did not show that, but 20% does, in b31ad3ba too | [Fixed](bugs/sampled-run-surely-fails-a-share-of-time-paused.md) |
 
 No mark on a deadlock, an overflow, a delivery or a stall after a fault was contradicted. No window reported a broken promise in the new generators' runs on 3f66836a. No large hall was run.
 

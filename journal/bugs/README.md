@@ -292,6 +292,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A sampled run said that a sound fabric had delivered out of order](windows-report-messages-out-of-turn.md)
 - [A sampled run surely passed a small read beside background traffic under DCTCP](sampled-run-surely-passes-a-small-read-under-dctcp.md)
 - [An estimate priced an unlikely timeout at nothing](an-estimate-prices-an-unlikely-timeout-at-nothing.md)
+- [A sampled run surely failed a share of time paused that packets meet](sampled-run-surely-fails-a-share-of-time-paused.md)
 
 ## Metrics, verdicts, causes and pages
 
