@@ -232,8 +232,10 @@ impl<'a> FabricEvidence<'a> {
         // An operation that a window has cut off may also end just after it.
         let of_part =
             if worst.is_some() && self.has_long_operations(key) { 0.0 } else { self.most(key) };
-        // A solo lacks the other loads, which may slow its senders before they cause a pause. So windows must agree with it.
-        let low = range.low.min(seen).min(self.share_from_start(key, worst));
+        // A solo lacks the other loads, which may slow its senders before they cause a pause. So windows must agree with it,
+        // by their own shares or by having the fluid model's pauses.
+        let in_windows = if self.fluid.paused > 0.0 { seen.max(scaled) } else { seen };
+        let low = range.low.min(in_windows).min(self.share_from_start(key, worst));
         let Range { figure, low, high, .. } =
             Range { low, high: range.high.max(of_part), ..range }.widened(NOISE_OF_SHARES);
         let (low, high) = ((low - MIN_NOISE_OF_SHARES).max(0.0), high + MIN_NOISE_OF_SHARES);
@@ -253,7 +255,10 @@ impl<'a> FabricEvidence<'a> {
     /// XOFF, so such a window repeats the fluid model's pauses and cannot confirm them.
     fn share_from_start(&self, key: &MetricKey, worst: Option<Span>) -> f64 {
         let exact = self.share_of_whole(key, worst, self.samples.iter().filter(|it| it.is_exact()));
-        let own = self.solos.iter().filter(|it| it.window.solo_tag() == key.load.as_deref());
+        let own = self
+            .solos
+            .iter()
+            .filter(|it| key.load.is_none() || key.load.as_deref() == it.window.solo_tag());
         own.filter_map(|it| it.packets.figures.get(key.metric)).fold(exact, f64::max)
     }
 
