@@ -18,22 +18,23 @@ The run had the windows from 400 and 615 µs, and took the larger share. Windows
 
 ## Fix
 
-The lower end is no higher than packets have shown both in a window and from the start of the run, which an exact window or the load's solo does.
+The lower end is no higher than the share that packets have had from the start of the run, in an exact window or in the load's solo. Nor is it higher than the windows support.
 That replaces the allowance for the longest pause, and the cases for collectives and for operations that no window held.
 
-At first a solo sufficed, with the fluid model's figure. That gave 26% or more where packets had 10%: the reads had a share of 46% alone, and far less beside a job on their servers. So a window must show the share too.
+At first a solo sufficed, with the fluid model's figure. That gave 26% or more where packets had 10%: the reads had a share of 46% alone, and far less beside a job on their servers. So windows must agree, by their own shares or by having the fluid model's pauses.
+Counting only their own shares held in all 96 runs with a lower end, but gave 21% or more for a sure 79%, which `the_intervals_meet_the_range_of_the_packet_runs` rejects.
 
 ## Test
 
 `a_window_that_repeats_the_pauses_of_the_fluid_model_does_not_confirm_them` and `the_pauses_of_a_solo_set_no_lower_end_unless_windows_have_them_too`, in `contradictions` of the tests of `fabric-sampled`.
 
-Each interval with a lower end above zero was compared with three packet runs, 1 ns apart. All of them held all three. The drawn scenarios have reads, a job and often background traffic, under seven schemes. They include the one that refuted the first fix.
+Each interval with a lower end above zero was compared with three packet runs, 1 ns apart. Of 120, one missed: it began at 6.2%, and packets had 5.6% to 5.9%. The others held all three. The drawn scenarios have reads, a job and often background traffic, under seven schemes. They include the one that refuted the first fix.
 
 | Runs | Count | With a lower end | Estimate over 20% | Surely over 20% |
 |---|--:|--:|--:|--:|
-| Seeds of this scenario | 40 | 14 | 4 | 0 |
-| Drawn scenarios, at 10% coverage | 120 | 41 | 49 | 13 |
-| The first of those, at 40% | 74 | 41 | 30 | 20 |
+| Seeds of this scenario | 40 | 19 | 4 | 0 |
+| Drawn scenarios, at 10% coverage | 140 | 53 | 55 | 24 |
+| The first of those, at 40% | 89 | 48 | 37 | 23 |
 
 ## Cost
 
