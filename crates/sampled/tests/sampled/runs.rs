@@ -155,6 +155,13 @@ fn the_intervals_meet_the_range_of_the_packet_runs() {
             let [of_windows, _] = own.doubt.unwrap().core;
             is_narrow &= high <= 2.0 * of_windows && low >= of_windows.min(own.figure - 450e3);
         }
+        if metric == Metric::BusBandwidth {
+            // The width is measured over all kinds of run, so this bounds what the run itself adds to it.
+            let evidence = source.evidence.unwrap();
+            let [least, most] = evidence.core.map(|it| it.0);
+            is_narrow =
+                source.unbounded.is_none() && most <= 1.02 * least && evidence.spread <= 0.05;
+        }
         assert!(
             figures.iter().any(|&it| it >= low)
                 && figures.iter().any(|&it| it <= high)

@@ -100,7 +100,8 @@ fn a_search_with_the_fluid_engine_confirms_its_answer_with_packets() {
 
 #[test]
 fn a_sampled_search_of_long_runs_gives_packets_only_to_its_scenario_and_its_answer() {
-    let test_dir = TestDir::with_scenario(&SCATTERED.replace("8GB/s", "4GB/s"));
+    // The answer's interval begins at 4 GB/s. With a limit that near, other candidates would need packets too.
+    let test_dir = TestDir::with_scenario(&SCATTERED.replace("8GB/s", "3GB/s"));
     // Tiny packets make long runs of few messages.
     let flags = "--set packet.payload=64B --set training.bytes=16MiB --set nic.ack_every=64 \
                  --coverage 5% --fresh-seeds 3";
