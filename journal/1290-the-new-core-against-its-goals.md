@@ -91,3 +91,5 @@ Both commits make the same number of transmissions, to the digits shown.
 Each commit was built once. The release took 181 s, including the fetching of crates, and the new commit 202 s, against a goal of 180. Their CPU time was not recorded.
 
 In all three rounds, `kestrel-pinned` had [its reference digests](../docs/benchmarks.md#the-reference-results) under both schemes.
+
+Commit b31ad3ba is the last with the earlier switch and NIC. It has the tag `before-new-core`.

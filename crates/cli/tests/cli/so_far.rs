@@ -155,6 +155,7 @@ fn check_totals(last: &SoFar, run: &Run, context: &str) {
             let own = summary.loads.iter().filter(|it| it.tag == load.tag);
             let most =
                 own.filter(is_collective).count().min(1) as u64 * 128 * summary.messages.total;
+            let most = most.min(load.expected_bytes / 20);
             let padding = (load.acked_bytes + 1).checked_sub(load.expected_bytes);
             assert!(padding.is_some_and(|it| it <= most + 2), "{load:?} with {context}");
         }

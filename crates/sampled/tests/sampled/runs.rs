@@ -156,11 +156,12 @@ fn the_intervals_meet_the_range_of_the_packet_runs() {
             is_narrow &= high <= 2.0 * of_windows && low >= of_windows.min(own.figure - 450e3);
         }
         if metric == Metric::BusBandwidth {
-            // The width is measured over all kinds of run, so this bounds what the run itself adds to it.
+            // The width is measured over all kinds of run, so what the run itself adds to it has bounds of its own.
             let evidence = source.evidence.unwrap();
             let [least, most] = evidence.core.map(|it| it.0);
             is_narrow =
                 source.unbounded.is_none() && most <= 1.02 * least && evidence.spread <= 0.05;
+            is_narrow &= high <= 2.1 * low;
         }
         assert!(
             figures.iter().any(|&it| it >= low)

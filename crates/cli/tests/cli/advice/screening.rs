@@ -98,10 +98,10 @@ fn a_search_with_the_fluid_engine_confirms_its_answer_with_packets() {
     assert!(stored(&test_dir).iter().any(|run| run["summary"]["engine"] == "fluid"));
 }
 
-#[test]
-fn a_sampled_search_of_long_runs_gives_packets_only_to_its_scenario_and_its_answer() {
-    // The answer's interval begins at 4 GB/s. With a limit that near, other candidates would need packets too.
-    let test_dir = TestDir::with_scenario(&SCATTERED.replace("8GB/s", "3GB/s"));
+/// Searches for a bus bandwidth over this `limit`, and returns how many runs were sampled. The answer's interval begins just
+/// above 4 GB/s.
+fn sampled_runs_of_search(limit: &str) -> usize {
+    let test_dir = TestDir::with_scenario(&SCATTERED.replace("8GB/s", limit));
     // Tiny packets make long runs of few messages.
     let flags = "--set packet.payload=64B --set training.bytes=16MiB --set nic.ack_every=64 \
                  --coverage 5% --fresh-seeds 3";
@@ -110,9 +110,19 @@ fn a_sampled_search_of_long_runs_gives_packets_only_to_its_scenario_and_its_answ
     assert_eq!(advice["best"]["result"]["requirements"][0]["basis"], "sampled");
     let runs = stored(&test_dir);
     let count = |engine: &str| runs.iter().filter(|it| it["summary"]["engine"] == engine).count();
-    // The answer has the search's seed, three fresh ones and more load. It uses no link that can be cut.
-    assert_eq!(count("sampled"), 1 + 5, "{}", ended.stderr);
     assert!(count("fluid") > 0);
+    count("sampled")
+}
+
+#[test]
+fn a_sampled_search_of_long_runs_gives_packets_only_to_its_scenario_and_its_answer() {
+    // The answer has the search's seed, three fresh ones and more load. It uses no link that can be cut.
+    assert_eq!(sampled_runs_of_search("3GB/s"), 1 + 5);
+}
+
+#[test]
+fn a_sampled_search_whose_answer_only_just_passes_takes_at_most_twice_the_packet_runs() {
+    assert!(sampled_runs_of_search("4GB/s") <= 2 * (1 + 5));
 }
 
 #[test]
