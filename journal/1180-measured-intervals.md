@@ -60,7 +60,7 @@ Other seeds gave two contradictions, and both are fixed. In 772098 the fluid mod
 
 ## The second half
 
-The table was then measured again, on the final fluid model and 2,000 small scenarios. DCQCN's iterations now get 7.5% of their network part and 1.5 times their spread, in place of the 27% above. The campaign has not been repeated with that table.
+The table was then measured again, on the final fluid model and 2,000 small scenarios. DCQCN's iterations now get 7.5% of their network part and 1.5 times their spread, in place of the 27% above. With that table, the campaign ran 460 new scenarios from seed 2270001. It contradicted 1 of 5,665 sure sampled marks and 2 of 673 fluid ones, in two scenarios that both have slow receivers.
 
 The rows for any run became about half as wide again, and two tests had depended on the old ones. One allowed a bandwidth's interval a factor of 2, and it is now 2.07. That test now allows 2.1, and also bounds the run's core and spread by what the old factor had allowed them.
 In the other, a search's answer now passes its limit of 4 GB/s by only 1%, so the search took 12 sampled runs in place of 6. It now allows those 12, and requires 6 at a limit of 3 GB/s. A second reading found both tests looser than before. They are real costs of the wider rows, and only better estimates can win them back.
