@@ -23,7 +23,7 @@ use crate::partitioning::Partitioning;
 use crate::placement::Placement;
 use crate::processes::ProcessExecutor;
 use crate::recorder::Recorder;
-use crate::threads::{self, Growth, ThreadBudget};
+use crate::threads::{self, ThreadBudget};
 
 /// After this many attempts have each lost a subprocess, the run is left incomplete.
 const MAX_ATTEMPTS: u32 = 3;
@@ -114,9 +114,8 @@ impl Attempts<'_> {
     /// pool works only while no node runs, so it can use the cores that the placement was given.
     fn pool(&self) -> Result<ThreadPool, Error> {
         let wanted = match *self.placement {
-            Placement::Threads(count)
-            | Placement::Growing { threads: count, .. }
-            | Placement::Processes { count: Some(count), .. } => count,
+            Placement::Threads(count) | Placement::Processes { count: Some(count), .. } => count,
+            Placement::Shared(ref share) => share.cores(),
             Placement::Processes { count: None, .. } => MAX_POOL_THREADS,
             Placement::ScriptedThreadCounts(_) | Placement::Machines(_) => 1,
         };
@@ -169,7 +168,14 @@ impl Attempts<'_> {
         pool: &ThreadPool,
         stop_rule: Option<StopRule>,
     ) -> Result<Summary, Error> {
-        let Self { experiment, control, .. } = *self;
+        let Self { experiment, control, placement, .. } = *self;
+        let on_progress = &|done| {
+            if let Placement::Shared(share) = placement {
+                share.set_progress(done);
+            }
+            (control.on_progress)(done);
+        };
+        let control = &RunControl { on_progress, ..*control };
         let barrier =
             from.as_ref().map_or_else(BarrierState::default, |from| from.manifest.barrier);
         std::thread::scope(|scope| {
@@ -191,13 +197,12 @@ impl Attempts<'_> {
         let fabric = &experiment.fabric;
         let budget = match self.placement {
             &Placement::Threads(threads) => ThreadBudget { threads, ..ThreadBudget::default() },
-            &Placement::Growing { threads, max_threads, ref spare } => {
-                let growth = Some(Growth { max_threads, spare });
-                ThreadBudget { threads, growth, script: &[] }
+            Placement::Shared(share) => {
+                ThreadBudget { threads: share.cores(), share: Some(share), script: &[] }
             }
             Placement::ScriptedThreadCounts(script) => {
                 let threads = *script.iter().max().expect("the script has a thread count");
-                ThreadBudget { threads, growth: None, script }
+                ThreadBudget { threads, share: None, script }
             }
             Placement::Processes { count, command, dir } => {
                 let partitioning =

@@ -113,8 +113,8 @@ pub use placement::Placement;
 pub use processes::{is_left_by_subprocesses, run_subprocesses_as_threads, serve_as_subprocess};
 pub use recorder::initial_summary;
 pub use replay::replay;
-pub use spare_cores::SpareCores;
-pub use window::{WindowEnd, WindowEvent, WindowThreads, run_window};
+pub use spare_cores::{CoreShare, SpareCores, speedup};
+pub use window::{WindowEnd, WindowEvent, run_window};
 
 use recorder::Recorder;
 

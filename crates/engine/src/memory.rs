@@ -4,7 +4,7 @@
 //! errors.
 
 use std::collections::BTreeSet;
-use std::sync::{Condvar, Mutex, PoisonError};
+use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 
 use fabric_model::settings::Engine;
 use fabric_model::topology::Tier;
@@ -47,8 +47,12 @@ const MAX_BYTES_OF_PATH: f64 = 50e3;
 /// How many switches a path has between its leaves in a fabric of three tiers.
 const UPPER_SWITCHES_PER_PATH: f64 = 3.0;
 
-/// The bytes that all [`Reservation`]s of this process hold.
-static RESERVED: Mutex<u64> = Mutex::new(0);
+/// The windows of all runs share their memory, and seldom all need it at once. So a sampled run keeps only this part of
+/// a window's memory from other runs.
+const WINDOWS_PER_RUN: f64 = 0.5;
+
+/// What all [`Reservation`]s of this process hold.
+static RESERVED: Mutex<Held> = Mutex::new(Held::NOTHING);
 static RELEASED: Condvar = Condvar::new();
 
 /// The peak memory that one run is expected to need, with its report.
@@ -60,11 +64,36 @@ pub struct MemoryNeeds {
     window_bytes: f64,
     /// Those of the `bytes` that are the state of the packet engine's nodes.
     node_bytes: f64,
+    has_windows: bool,
 }
 
-/// Memory that is set aside for one run, until this is dropped.
+/// Memory that is set aside for one run or window, until this is dropped.
 #[derive(Debug)]
-pub struct Reservation(u64);
+pub struct Reservation(Held);
+
+/// The bytes of some reservations.
+#[derive(Debug, Clone, Copy)]
+struct Held {
+    of_runs: u64,
+    /// The part of those that any window may use.
+    for_windows: u64,
+    of_windows: u64,
+}
+
+impl Held {
+    const NOTHING: Self = Self { of_runs: 0, for_windows: 0, of_windows: 0 };
+
+    fn in_use(self) -> u64 {
+        self.of_runs - self.for_windows + self.of_windows
+    }
+
+    fn reserve(&mut self, more: Self) -> Reservation {
+        self.of_runs += more.of_runs;
+        self.for_windows += more.for_windows;
+        self.of_windows += more.of_windows;
+        Reservation(more)
+    }
+}
 
 impl MemoryNeeds {
     /// Estimates the needs of `experiment`, which has this `census`, under the engine that it names.
@@ -105,7 +134,8 @@ impl MemoryNeeds {
             Engine::Sampled => fluid + points + window_bytes,
         };
         let node_bytes = if engine == Engine::Packet { own } else { 0.0 };
-        Self { bytes: BASE_BYTES + all_ports + tables + paths + own, window_bytes, node_bytes }
+        let bytes = BASE_BYTES + all_ports + tables + paths + own;
+        Self { bytes, window_bytes, node_bytes, has_windows: engine == Engine::Sampled }
     }
 
     /// Leaves out the nodes that `placement` puts on other machines.
@@ -123,6 +153,16 @@ impl MemoryNeeds {
     /// Sets the run's memory aside, and first waits until the other runs of this process leave enough.
     /// Fails, with a message for the user, if the run would not fit even alone.
     pub fn reserve(self) -> Result<Reservation, String> {
+        Ok(self.reserve_within(self.limit()?))
+    }
+
+    /// Does as [`Self::reserve`], but returns `None` in place of waiting.
+    pub fn try_reserve(self) -> Result<Option<Reservation>, String> {
+        let (limit, mut held) = (self.limit()?, reserved());
+        Ok(self.fits(*held, limit).then(|| held.reserve(self.of_run())))
+    }
+
+    fn limit(self) -> Result<u64, String> {
         let (bytes, limit) = (self.bytes as u64, limit()?);
         if bytes > limit {
             return Err(format!(
@@ -132,18 +172,40 @@ impl MemoryNeeds {
                 limit as f64 / 1e9
             ));
         }
-        Ok(Reservation::within(bytes, limit))
+        Ok(limit)
     }
 
-    /// Sets the run's memory aside if the other runs of this process leave enough now.
-    pub fn try_reserve(self) -> Option<Reservation> {
-        Reservation::if_within(self.bytes as u64, limit().ok()?)
+    /// Windows that take more than their runs have reserved end soon, so they keep no run from beginning.
+    fn fits(self, held: Held, limit: u64) -> bool {
+        held.of_runs + self.bytes as u64 <= limit
+    }
+
+    fn of_run(self) -> Held {
+        let window = if self.has_windows { self.window_bytes as u64 } else { 0 };
+        let for_windows = (window as f64 * WINDOWS_PER_RUN) as u64;
+        Held { of_runs: self.bytes as u64 - window + for_windows, for_windows, of_windows: 0 }
+    }
+
+    fn reserve_within(self, limit: u64) -> Reservation {
+        let waited = RELEASED.wait_while(reserved(), |held| !self.fits(*held, limit));
+        waited.unwrap_or_else(PoisonError::into_inner).reserve(self.of_run())
+    }
+
+    /// Sets the memory of one window of this run aside, if the process has that much now. It always has room for one.
+    pub fn try_reserve_window(self) -> Option<Reservation> {
+        self.try_reserve_window_within(limit().unwrap_or(*MEMORY_LIMIT))
+    }
+
+    fn try_reserve_window_within(self, limit: u64) -> Option<Reservation> {
+        let (mut held, of_windows) = (reserved(), self.window_bytes as u64);
+        (held.of_windows == 0 || held.in_use() + of_windows <= limit)
+            .then(|| held.reserve(Held { of_windows, ..Held::NOTHING }))
     }
 
     /// Returns the bytes that this process may use, and that none of its runs has reserved.
     pub fn available() -> u64 {
-        let reserved = *RESERVED.lock().unwrap_or_else(PoisonError::into_inner);
-        limit().unwrap_or(*MEMORY_LIMIT).saturating_sub(reserved)
+        let held = *reserved();
+        limit().unwrap_or(*MEMORY_LIMIT).saturating_sub(held.in_use().max(held.of_runs))
     }
 
     /// Returns how many of the machine's cores each window of a sampled run must take, so that no more run at
@@ -185,24 +247,16 @@ fn built_ports(experiment: &Experiment, census: &Census) -> f64 {
         + built(upper, above_leaves.min(UPPER_SWITCHES_PER_PATH * paths))
 }
 
-impl Reservation {
-    fn within(bytes: u64, limit: u64) -> Self {
-        let reserved = RESERVED.lock().unwrap_or_else(PoisonError::into_inner);
-        let waited = RELEASED.wait_while(reserved, |reserved| *reserved > limit - bytes);
-        *waited.unwrap_or_else(PoisonError::into_inner) += bytes;
-        Self(bytes)
-    }
-
-    fn if_within(bytes: u64, limit: u64) -> Option<Self> {
-        let mut reserved = RESERVED.lock().unwrap_or_else(PoisonError::into_inner);
-        *reserved = reserved.checked_add(bytes).filter(|&all| all <= limit)?;
-        Some(Self(bytes))
-    }
+fn reserved() -> MutexGuard<'static, Held> {
+    RESERVED.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        *RESERVED.lock().unwrap_or_else(PoisonError::into_inner) -= self.0;
+        let mut held = reserved();
+        held.of_runs -= self.0.of_runs;
+        held.for_windows -= self.0.for_windows;
+        held.of_windows -= self.0.of_windows;
         RELEASED.notify_all();
     }
 }
@@ -222,14 +276,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn runs_that_do_not_fit_together_learn_so_at_once_and_take_turns() {
-        let first = [(); 6].map(|()| Reservation::if_within(40, 100));
-        assert_eq!(first.into_iter().flatten().count(), 2);
+    fn runs_that_do_not_fit_together_take_turns_and_windows_share_what_runs_leave() {
+        let needs =
+            MemoryNeeds { bytes: 40.0, window_bytes: 20.0, node_bytes: 0.0, has_windows: true };
+        let runs = [(); 3].map(|()| needs.reserve_within(100));
+        let windows = |limit| [(); 6].map(|()| needs.try_reserve_window_within(limit));
+        assert_eq!([100, 60].map(|it| windows(it).into_iter().flatten().count()), [2, 1]);
+        drop(runs);
 
+        let needs = MemoryNeeds { has_windows: false, ..needs };
         let running = AtomicU32::new(0);
         let run = || {
             for _ in 0..200 {
-                let _memory = Reservation::within(40, 100);
+                let _memory = needs.reserve_within(100);
                 assert!(running.fetch_add(1, Ordering::SeqCst) < 2);
                 std::thread::yield_now();
                 running.fetch_sub(1, Ordering::SeqCst);

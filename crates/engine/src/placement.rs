@@ -4,24 +4,15 @@ use std::ffi::OsString;
 use std::path::PathBuf;
 
 use crate::machines::Mesh;
-use crate::spare_cores::SpareCores;
+use crate::spare_cores::CoreShare;
 
 /// Where the nodes of a run execute. The placement affects only the run's wall time, never its
 /// results.
 pub enum Placement {
     /// In this process, on at most this many threads. The engine uses fewer while that is faster.
     Threads(usize),
-    /// In this process, on a number of threads that can grow as other runs finish and give up their
-    /// cores.
-    Growing {
-        /// The number of threads that the run starts with.
-        threads: usize,
-        /// The largest number of threads that the run may grow to.
-        max_threads: usize,
-        /// The pool from which the run borrows more cores, and to which it returns them when it
-        /// ends.
-        spare: SpareCores,
-    },
+    /// In this process, on as many threads as this share of a pool's cores allows from time to time.
+    Shared(CoreShare),
     /// For this crate's tests only: uses these numbers of threads in rotation, one for each epoch,
     /// however slow that is. Otherwise a fabric as small as a test's would soon be running on one
     /// thread. The list must not be empty.

@@ -1,98 +1,293 @@
-//! A pool of idle cores that concurrent runs share, so that the last runs of a batch can use the
-//! cores of those that have finished.
+//! One pool of cores for all that simulates in a command: packet runs, fluid passes and windows.
+//!
+//! Each of those has a [`CoreShare`], and asks it at its barriers how many threads it may use. A thread is the more
+//! efficient the fewer it has to wait for, so every share gets one core first. Each further core goes to the share that
+//! would end last, which makes all end together. No result depends on any of this. See journal/1340.
 
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Instant;
 
-/// A shared count of the cores that no run is using or waiting for. Clones refer to the same count.
+/// Work goes faster by this power of the number of its threads.
+const SPEEDUP_EXPONENT: f64 = 0.8;
+
+/// A core stays with a share until another would end this many times later, since moving it takes time.
+const ADVANTAGE_OF_HOLDER: f64 = 1.15;
+
+/// The time that some work was expected to take counts as much as the measured pace of this part of it.
+const WEIGHT_OF_EXPECTATION: f64 = 0.05;
+
+/// The cores are divided again whenever some work has advanced by this part.
+const PROGRESS_STEP: f64 = 0.002;
+
+/// A pool of cores. Clones refer to the same pool.
 #[derive(Debug, Clone, Default)]
-pub struct SpareCores(Arc<Mutex<Counts>>);
+pub struct SpareCores(Arc<Mutex<Division>>);
 
 #[derive(Debug, Default)]
-struct Counts {
-    spare: usize,
-    /// The number of runs that want more cores than they have.
-    borrowers: usize,
-    /// The cores that those runs have borrowed.
-    lent: usize,
+struct Division {
+    /// The cores that no share holds. It is negative until the holders have given up those that they owe.
+    spare: isize,
+    /// The shares by age.
+    shares: BTreeMap<u64, Demand>,
+    next_id: u64,
 }
 
-/// The cores that a run has borrowed from a pool of spare cores. Dropping this returns them.
-#[derive(Default)]
-pub(crate) struct BorrowedCores {
-    pool: SpareCores,
-    taken: usize,
-    /// The largest number of cores that the run may borrow.
+/// What the pool knows of one share.
+#[derive(Debug)]
+struct Demand {
+    counts: Arc<Counts>,
+    /// The most cores that it can use now. That is 0 while it is paused.
     max: usize,
+    /// The seconds that all its work was expected to take on one core.
+    expected: f64,
+    /// The progress at which that was said or which it first reported, and its latest.
+    progress: Option<[f64; 2]>,
+    /// The seconds that one core would have taken for the work between those.
+    spent: f64,
+    counted_until: Instant,
+    /// The same for its work that is left, and for other work that cannot begin before its end.
+    left: f64,
+    behind: f64,
+}
+
+/// The part of a [`Demand`] that its share reads without the pool's lock.
+#[derive(Debug, Default)]
+struct Counts {
+    held: AtomicUsize,
+    due: AtomicUsize,
+    steps_of_progress: AtomicU64,
+}
+
+/// The cores of one piece of work, which grow and shrink. Dropping the last clone returns them.
+#[derive(Debug, Clone)]
+pub struct CoreShare(Arc<Membership>);
+
+#[derive(Debug)]
+struct Membership {
+    pool: SpareCores,
+    id: u64,
+    /// The cores that it brought to the pool, and takes out again.
+    own: usize,
+    max: usize,
+    counts: Arc<Counts>,
 }
 
 impl SpareCores {
     /// Adds `cores` to the pool.
     pub fn give(&self, cores: usize) {
-        self.counts().spare += cores;
+        let mut division = self.division();
+        division.spare += cores.cast_signed();
+        division.divide();
     }
 
-    /// Removes up to `max` cores from the pool, and returns how many were removed.
+    /// Removes up to `max` cores that no share holds, and returns how many were removed.
     pub fn take(&self, max: usize) -> usize {
-        let mut counts = self.counts();
-        let cores = counts.spare.min(max);
-        counts.spare -= cores;
+        let mut division = self.division();
+        let cores = division.spare.max(0).cast_unsigned().min(max);
+        division.spare -= cores.cast_signed();
+        division.divide();
         cores
     }
 
-    /// Returns whether the pool has no core to spare.
-    pub fn is_empty(&self) -> bool {
-        self.counts().spare == 0
+    /// Returns how many cores the pool has, with those that shares hold.
+    pub fn total(&self) -> usize {
+        self.division().total()
     }
 
-    fn counts(&self) -> MutexGuard<'_, Counts> {
+    /// Returns a share for work that can use up to `max` cores. The `own` cores that the caller has for it belong to
+    /// the pool for as long as the share lasts.
+    pub fn share(&self, own: usize, max: usize) -> CoreShare {
+        self.add(&mut self.division(), own, max.max(own))
+    }
+
+    /// Does as [`Self::share`] for work that brings no cores, unless each core has a share already.
+    pub fn try_share(&self, max: usize) -> Option<CoreShare> {
+        let mut division = self.division();
+        division.has_room().then(|| self.add(&mut division, 0, max))
+    }
+
+    fn add(&self, division: &mut Division, own: usize, max: usize) -> CoreShare {
+        let (id, max) = (division.next_id, max.max(1));
+        let counts = Arc::new(Counts { held: own.into(), ..Counts::default() });
+        let demand = Demand {
+            counts: counts.clone(),
+            max,
+            expected: 1.0,
+            progress: None,
+            spent: 0.0,
+            counted_until: Instant::now(),
+            left: 1.0,
+            behind: 0.0,
+        };
+        division.next_id += 1;
+        division.shares.insert(id, demand);
+        division.divide();
+        CoreShare(Arc::new(Membership { pool: self.clone(), id, own, max, counts }))
+    }
+
+    fn division(&self) -> MutexGuard<'_, Division> {
         self.0.lock().expect("nothing panics while it is locked")
     }
 }
 
-impl BorrowedCores {
-    /// Registers a run that wants up to `max` cores of the `pool`.
-    pub fn new(pool: &SpareCores, max: usize) -> Self {
-        pool.counts().borrowers += usize::from(max > 0);
-        Self { pool: pool.clone(), taken: 0, max }
+impl Division {
+    fn total(&self) -> usize {
+        let held: usize = self.shares.values().map(Demand::held).sum();
+        held.saturating_add_signed(self.spare)
     }
 
-    pub fn max(&self) -> usize {
-        self.max
+    fn has_room(&self) -> bool {
+        self.shares.values().filter(|it| it.max > 0).count() < self.total()
     }
 
-    /// Borrows spare cores, and returns how many. Each thread adds less speed than the one before, so no
-    /// run takes more than an equal share.
-    pub fn borrow_more(&mut self) -> usize {
-        if self.taken == self.max {
-            return 0;
+    /// Works out how many cores each share is due.
+    fn divide(&mut self) {
+        let mut dues = Vec::from_iter(self.shares.values().map(|it| (it, it.max.min(1))));
+        let mut ends = Vec::from_iter(dues.iter().map(|&(it, cores)| it.claim_beyond(cores)));
+        for _ in dues.iter().map(|it| it.1).sum()..self.total() {
+            let claims = ends.iter().enumerate().filter_map(|(index, it)| Some((index, (*it)?)));
+            let Some((last, _)) = claims.max_by(|a, b| a.1.total_cmp(&b.1)) else { break };
+            let (demand, cores) = &mut dues[last];
+            *cores += 1;
+            ends[last] = demand.claim_beyond(*cores);
         }
-        let mut counts = self.pool.counts();
-        let share = (counts.lent + counts.spare).div_ceil(counts.borrowers).min(self.max);
-        let cores = share.saturating_sub(self.taken).min(counts.spare);
-        self.taken += cores;
-        counts.spare -= cores;
-        counts.lent += cores;
-        if self.taken == self.max {
-            counts.remove_borrower(self.taken);
-        }
+        dues.iter().for_each(|(demand, cores)| demand.counts.due.store(*cores, Relaxed));
+    }
+
+    /// Gives the share `id` what it is due, as far as that is spare. It may owe its first core, which the others give up at
+    /// their next barriers.
+    fn settle(&mut self, id: u64) -> usize {
+        let demand = self.shares.get_mut(&id).expect("a share is in its pool");
+        let (held, due) = (demand.held(), demand.counts.due.load(Relaxed));
+        let cores = due.min(held + self.spare.max(0).cast_unsigned()).max(due.min(1));
+        demand.count_time();
+        demand.counts.held.store(cores, Relaxed);
+        self.spare += held.cast_signed() - cores.cast_signed();
         cores
     }
 }
 
-impl Counts {
-    fn remove_borrower(&mut self, taken: usize) {
-        self.borrowers -= 1;
-        self.lent -= taken;
+impl Demand {
+    fn held(&self) -> usize {
+        self.counts.held.load(Relaxed)
+    }
+
+    /// Returns how strong its claim is to one more than so many `cores`, if it could use that.
+    fn claim_beyond(&self, cores: usize) -> Option<f64> {
+        let advantage = if cores < self.held() { ADVANTAGE_OF_HOLDER } else { 1.0 };
+        (cores < self.max).then(|| (self.left + self.behind) / speedup(cores) * advantage)
+    }
+
+    fn count_time(&mut self) {
+        let now = Instant::now();
+        self.spent += (now - self.counted_until).as_secs_f64() * speedup(self.held());
+        self.counted_until = now;
+    }
+
+    fn advance_to(&mut self, done: f64) {
+        self.count_time();
+        // A run that resumes leaps ahead, and one that has lost a process goes back.
+        let first = self.progress.map(|[first, _]| first).filter(|&first| first <= done);
+        if first.is_none() {
+            self.spent = 0.0;
+        }
+        let first = first.unwrap_or(done);
+        self.progress = Some([first, done]);
+        let whole = (self.spent + self.expected * WEIGHT_OF_EXPECTATION)
+            / (done - first + WEIGHT_OF_EXPECTATION);
+        self.left = whole * (1.0 - done).max(PROGRESS_STEP);
     }
 }
 
-impl Drop for BorrowedCores {
-    fn drop(&mut self) {
-        let mut counts = self.pool.counts();
-        counts.spare += self.taken;
-        if self.taken < self.max {
-            counts.remove_borrower(self.taken);
+/// Returns how many times faster work is expected to go on so many `cores` than on one.
+pub fn speedup(cores: usize) -> f64 {
+    (cores as f64).powf(SPEEDUP_EXPONENT)
+}
+
+impl CoreShare {
+    /// Returns a share of so many `cores`, in a pool of its own.
+    pub fn fixed(cores: usize) -> Self {
+        SpareCores::default().share(cores.max(1), cores)
+    }
+
+    /// Returns the pool of which it is a share.
+    pub fn pool(&self) -> &SpareCores {
+        &self.0.pool
+    }
+
+    /// Returns the most cores that it can ever have.
+    pub fn max(&self) -> usize {
+        self.0.max
+    }
+
+    /// Returns how many cores it holds now.
+    pub fn held(&self) -> usize {
+        self.0.counts.held.load(Relaxed)
+    }
+
+    /// Takes or returns cores as is due, and says how many threads the work may use until it next asks.
+    pub fn cores(&self) -> usize {
+        let Counts { held, due, .. } = &*self.0.counts;
+        let held = held.load(Relaxed);
+        let is_settled = held == due.load(Relaxed);
+        if is_settled { held } else { self.0.pool.division().settle(self.0.id) }.max(1)
+    }
+
+    /// Says that the work can use at most so many `cores` for now, and returns any others. With 0 it is paused.
+    pub fn limit_to(&self, cores: usize) {
+        self.change(|demand| demand.max = cores.min(self.0.max)).settle(self.0.id);
+    }
+
+    /// Ends a pause with a limit of so many `cores`, unless each core has a share already. Returns whether it has ended.
+    pub fn try_resume(&self, cores: usize) -> bool {
+        let has_room = self.0.pool.division().has_room();
+        if has_room {
+            self.limit_to(cores);
         }
+        has_room
+    }
+
+    /// Says that work begins which would take about so many `seconds` on one core.
+    pub fn expect(&self, seconds: f64) {
+        self.0.counts.steps_of_progress.store(u64::MAX, Relaxed);
+        drop(self.change(|it| (it.expected, it.left, it.progress) = (seconds, seconds, None)));
+    }
+
+    /// Says that this part of that work is `done`, from 0 to 1.
+    pub fn set_progress(&self, done: f64) {
+        let steps = (done / PROGRESS_STEP) as u64;
+        if self.0.counts.steps_of_progress.swap(steps, Relaxed) != steps {
+            drop(self.change(|demand| demand.advance_to(done)));
+        }
+    }
+
+    /// Says that other work, of so many `seconds` on one core, has to wait for the end of this.
+    pub fn set_work_behind(&self, seconds: f64) {
+        drop(self.change(|demand| demand.behind = seconds));
+    }
+
+    /// Returns the seconds that its work still needs on one core, at its pace so far.
+    pub fn seconds_left(&self) -> f64 {
+        self.0.pool.division().shares[&self.0.id].left
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Demand)) -> MutexGuard<'_, Division> {
+        let mut division = self.0.pool.division();
+        change(division.shares.get_mut(&self.0.id).expect("a share is in its pool"));
+        division.divide();
+        division
+    }
+}
+
+impl Drop for Membership {
+    fn drop(&mut self) {
+        let mut division = self.pool.division();
+        division.shares.remove(&self.id);
+        division.spare += self.counts.held.load(Relaxed).cast_signed() - self.own.cast_signed();
+        division.divide();
     }
 }
 
@@ -100,19 +295,51 @@ impl Drop for BorrowedCores {
 mod tests {
     use super::*;
 
+    /// Returns the cores of the `shares` once each has passed two barriers.
+    fn settled<const N: usize>(shares: [&CoreShare; N]) -> [usize; N] {
+        shares.iter().for_each(|share| _ = share.cores());
+        shares.map(CoreShare::cores)
+    }
+
     #[test]
-    fn runs_share_spare_cores_equally_and_leave_none_idle_that_one_could_use() {
+    fn cores_go_to_the_work_that_would_end_last_and_none_is_idle_that_any_could_use() {
         let pool = SpareCores::default();
-        let [mut first, mut second, mut small] =
-            [20, 20, 1].map(|max| BorrowedCores::new(&pool, max));
-        pool.give(9);
-        assert_eq!([first.borrow_more(), first.borrow_more(), small.borrow_more()], [3, 0, 1]);
-        assert!(!pool.is_empty());
-        assert_eq!([first.borrow_more(), second.borrow_more()], [1, 4]);
-        assert!(pool.is_empty());
-        drop((first, small));
-        assert_eq!(second.borrow_more(), 5);
-        drop(second);
-        assert_eq!(pool.take(100), 9);
+        let [long, short, narrow] = [20, 20, 2].map(|max| pool.share(2, max));
+        pool.give(4);
+        for (share, seconds) in [(&long, 400.0), (&short, 100.0), (&narrow, 1e6)] {
+            share.expect(seconds);
+        }
+        assert_eq!(settled([&long, &short, &narrow]), [6, 2, 2]);
+        short.set_work_behind(1e4);
+        assert_eq!(settled([&long, &short, &narrow]), [1, 7, 2]);
+        short.limit_to(0);
+        assert_eq!(settled([&long, &narrow]), [8, 2]);
+        drop((long, short, narrow));
+        assert_eq!(pool.take(100), 4);
+    }
+
+    #[test]
+    fn no_more_work_begins_than_there_are_cores() {
+        let pass = CoreShare::fixed(3);
+        let windows = Vec::from_iter(std::iter::from_fn(|| pass.pool().try_share(8)));
+        assert_eq!(settled([&windows[0], &windows[1], &pass]), [1; 3]);
+        assert_eq!(windows.len(), 2);
+        pass.limit_to(0);
+        let third = pass.pool().try_share(8).unwrap();
+        assert!(!pass.try_resume(3));
+        drop((windows, third));
+        assert!(pass.try_resume(3));
+        assert_eq!((pass.cores(), pass.pool().total()), (3, 3));
+    }
+
+    #[test]
+    fn work_that_is_nearly_done_gives_its_cores_up() {
+        let pool = SpareCores::default();
+        let [ahead, behind] = [(); 2].map(|()| pool.share(4, 8));
+        for (share, done) in [(&ahead, 0.99), (&behind, 0.01)] {
+            share.expect(1e6);
+            share.set_progress(done);
+        }
+        assert_eq!(settled([&ahead, &behind]), [1, 7]);
     }
 }

@@ -20,30 +20,10 @@ use crate::horizon::Horizon;
 use crate::initial_state::{InitialState, MigratingNode};
 use crate::partitioning::Partitioning;
 use crate::scheduler::Scheduler;
-use crate::spare_cores::SpareCores;
-use crate::threads::{Growth, ThreadBudget, with_executor};
+use crate::spare_cores::CoreShare;
+use crate::threads::{ThreadBudget, with_executor};
 use crate::violation::Violation;
 use crate::wait_for::WaitForGraph;
-
-/// A window borrows cores until it has this part of the threads that a whole run could use. It is over before a
-/// tuner could find the best number.
-const USEFUL_THREADS_PER_THREAD: usize = 32;
-
-/// The threads of a window.
-#[derive(Clone, Copy)]
-pub struct WindowThreads<'a> {
-    /// How many it may use from the start.
-    pub own: usize,
-    /// The cores that it may borrow on the way.
-    pub spare: &'a SpareCores,
-}
-
-impl WindowThreads<'_> {
-    /// Returns how many threads it may have with those that it borrows.
-    pub fn most(self, fabric: &Fabric) -> usize {
-        self.own.max(crate::useful_threads(&fabric.topology) / USEFUL_THREADS_PER_THREAD)
-    }
-}
 
 /// How a window ended.
 pub struct WindowEnd {
@@ -73,25 +53,24 @@ pub enum WindowEvent {
 /// Simulates `experiment` with packets from `start` until the end of the `measured` time. The result
 /// does not depend on the number of threads. The time before the measured one is the warm-up.
 ///
-/// If the load is done sooner, the window ends where a run would.
+/// If the load is done sooner, the window ends where a run would. Its `cores` are limited to one while it needs no more.
 pub fn run_window(
     experiment: &Experiment,
     start: &HandOver,
     measured: Range<Time>,
-    cores: WindowThreads<'_>,
+    cores: &CoreShare,
     control: &RunControl<'_>,
     mut on_event: impl FnMut(WindowEvent),
 ) -> Result<WindowEnd, Error> {
     let fabric = &experiment.fabric;
-    let (until, WindowThreads { own: threads, spare }) = (measured.end, cores);
-    let useful = crate::useful_threads(&fabric.topology);
+    let (until, useful) = (measured.end, crate::useful_threads(&fabric.topology));
+    let length = (until - start.now).as_picos().max(1) as f64;
     let interval = barrier_interval(fabric);
     let (mut cycles, mut work, mut from) = (CycleFinder::default(), Work::default(), start.now);
     let (mut drained_at, mut is_done) = (None, false);
     let mut run = |states, until: Time, on_event: &mut dyn FnMut(WindowEvent)| {
-        let growth = Some(Growth { max_threads: cores.most(fabric).min(useful), spare });
-        let budget =
-            ThreadBudget { threads: threads.min(useful), growth, ..ThreadBudget::default() };
+        cores.limit_to(useful);
+        let budget = ThreadBudget { threads: cores.cores(), share: Some(cores), script: &[] };
         with_executor(fabric, budget, states, |executor| {
             while from < until && drained_at.is_none() {
                 if control.should_stop.load(Ordering::Relaxed) {
@@ -109,6 +88,7 @@ pub fn run_window(
                 records.sort_by_key(|it| (it.at, it.node));
                 records.iter().for_each(|record| cycles.observe(record, fabric));
                 on_event(WindowEvent::Records(records));
+                cores.set_progress((now - start.now).as_picos() as f64 / length);
                 // As in a run, an epoch that has begun keeps its last barrier.
                 (from, is_done) = (report.next_event, report.progress.busy_hosts == 0);
                 if now < end_of_epoch {
@@ -117,9 +97,12 @@ pub fn run_window(
                     drained_at = Some(now);
                 }
             }
-            Ok(Nodes::of(executor.unload()?, fabric))
+            let unloaded = executor.unload()?;
+            cores.limit_to(1);
+            Ok(Nodes::of(unloaded, fabric))
         })
     };
+    cores.limit_to(1);
     let warm = run(initial_states(fabric, start), measured.start, &mut on_event)?;
     on_event(WindowEvent::WarmedUp(warm.hand_over(fabric, measured.start)));
     let mut end = run(warm.into_states(), until, &mut on_event)?;
@@ -134,9 +117,10 @@ pub fn run_window(
     end.nodes.into_iter().for_each(|node| finish(node, fabric, until, &mut out));
     out.records.iter().for_each(|record| cycles.observe(record, fabric));
     on_event(WindowEvent::Records(out.records));
-    let test = DeadlockTest { experiment, control, threads, work, progress: 1.0 };
-    let reports =
-        test.judge_cycles(|| initial_states(fabric, start), &cycles.finish(fabric).cycles)?;
+    let cycles = cycles.finish(fabric).cycles;
+    cores.limit_to(if cycles.is_empty() { 1 } else { useful });
+    let test = DeadlockTest { experiment, control, threads: cores.cores(), work, progress: 1.0 };
+    let reports = test.judge_cycles(|| initial_states(fabric, start), &cycles)?;
     let count = |incident| reports.iter().filter(|(it, _)| *it == incident).count() as u64;
     Ok(WindowEnd {
         state,

@@ -4,6 +4,7 @@
 
 use fabric_fluid::Fluid;
 use fabric_model::record::{Ending, Event, Record};
+use fabric_model::settings::Engine;
 use fabric_model::workload::{LoadKind, Operation, Plan};
 use fabric_model::{Census, Experiment, ProgressCounters};
 
@@ -33,6 +34,24 @@ const SHARE_OF_SECOND_ROUND: f64 = 0.3;
 
 /// A run that cannot look back has its windows during the pass. By default, the last ones take this share of its time after that.
 const SHARE_OF_LAST_WINDOWS: f64 = 0.05;
+
+/// One core takes about so many seconds for a unit of effort.
+const SECONDS_OF_EFFORT: f64 = 6e-9;
+
+/// Returns the seconds that one core takes for a window of so much [work](Budget::work_of_window).
+pub(crate) fn seconds_of_window(work: f64) -> f64 {
+    work * EFFORT_OF_WINDOW_WORK * SECONDS_OF_EFFORT
+}
+
+/// Returns about how many seconds one core takes for a run of `experiment`, which has this `census`.
+pub fn expected_seconds(experiment: &Experiment, census: &Census) -> f64 {
+    let data = census.link_transmissions - census.ack_transmissions;
+    let is_fluid = experiment.fabric.settings.engine == Engine::Fluid;
+    if !is_fluid && Budget::of(experiment).is_none() {
+        return data * 65e-9 + census.ack_transmissions * 110e-9;
+    }
+    data * SECONDS_OF_EFFORT * if experiment.fabric.needs.telemetry { 2.0 } else { 1.0 }
+}
 
 /// The effort of a fluid pass.
 pub(crate) struct PassEffort {
@@ -108,6 +127,11 @@ impl PassEffort {
             per_byte_of_work,
             useful_cores: (census.queue_pairs / QUEUE_PAIRS_FOR_ONE_CORE).sqrt().max(1.0),
         }
+    }
+
+    /// Returns about how many seconds one core takes for the pass.
+    pub fn seconds(&self) -> f64 {
+        self.total * SECONDS_OF_EFFORT
     }
 
     pub fn add_records(&mut self, records: &[Record]) {

@@ -104,7 +104,6 @@ impl Notes {
 pub(crate) struct FluidPass<'scope, 'a> {
     experiment: &'a Experiment,
     loads: &'a Loads<'a>,
-    max_threads: usize,
     /// It is `None` once the run has ended.
     fluid: Option<Fluid<'a>>,
     /// It is known once the run has ended.
@@ -113,7 +112,7 @@ pub(crate) struct FluidPass<'scope, 'a> {
     pub waits: Option<Waits>,
     pub exposure: Option<ExposureMeter<'a>>,
     pub effort: PassEffort,
-    /// It has the run's cores, and leaves some to the pass.
+    /// It has the pass's cores.
     pub sampler: Sampler<'scope, 'a>,
 }
 
@@ -134,7 +133,6 @@ impl<'scope, 'a> FluidPass<'scope, 'a> {
         loads: &'a Loads<'a>,
         mut notes: Option<Notes>,
     ) -> Result<Self, Error> {
-        let max_threads = fabric_engine::useful_threads(&experiment.fabric.topology);
         let fluid = Fluid::new(experiment)?;
         if let Some(notes) = &mut notes {
             notes.survey.step = fluid.step();
@@ -144,7 +142,6 @@ impl<'scope, 'a> FluidPass<'scope, 'a> {
             loads,
             waits: Waits::of(experiment),
             exposure: ExposureMeter::of(experiment),
-            max_threads,
             effort: PassEffort::of(experiment, &fluid),
             fluid: Some(fluid),
             usage: None,
@@ -184,7 +181,8 @@ impl NetworkModel for FluidPass<'_, '_> {
         if let Some(notes) = self.notes.as_mut().filter(|it| !it.budget.can_look_back) {
             notes.release_points(fluid.now(), &mut self.sampler);
         }
-        let threads = self.sampler.poll().clamp(1, self.max_threads);
+        self.sampler.poll();
+        let threads = self.sampler.cores.cores();
         let Some(notes) = &mut self.notes else {
             fluid.advance(until, threads, records);
             self.note(records);
@@ -214,7 +212,9 @@ impl NetworkModel for FluidPass<'_, '_> {
     }
 
     fn share_done(&self) -> f64 {
-        self.effort.share_done(self.progress())
+        let done = self.effort.share_done(self.progress());
+        self.sampler.cores.set_progress(done);
+        done
     }
 
     fn save(&self) -> Vec<u8> {
@@ -222,7 +222,7 @@ impl NetworkModel for FluidPass<'_, '_> {
             let Notes { restart_points: points, survey, early, budget, .. } = notes;
             (if budget.can_look_back { points.thinned() } else { points.clone() }, survey, early)
         });
-        let state = self.fluid().state().pack(self.sampler.cores.all.min(self.max_threads));
+        let state = self.fluid().state().pack(self.sampler.cores.cores());
         postcard::to_stdvec(&(
             noted,
             &self.sampler.samples,
@@ -247,7 +247,7 @@ impl NetworkModel for FluidPass<'_, '_> {
         else {
             return false;
         };
-        let Some(state) = State::unpack(state, self.sampler.cores.all) else { return false };
+        let Some(state) = State::unpack(state, self.sampler.cores.cores()) else { return false };
         let Ok(fluid) = Fluid::from_state(self.experiment, state) else { return false };
         (self.fluid, self.waits) = (Some(fluid), waits);
         if let Some((meter, exposure)) = self.exposure.as_mut().zip(exposure) {
@@ -265,6 +265,7 @@ impl NetworkModel for FluidPass<'_, '_> {
     }
 
     fn finish(&mut self, records: &mut Vec<Record>) {
+        self.sampler.cores.limit_to(1);
         if let Some(notes) = &mut self.notes {
             notes.start_early_windows(Time::NEVER, &mut self.sampler);
             self.sampler.poll();

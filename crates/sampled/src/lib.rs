@@ -21,7 +21,6 @@ mod budget;
 mod candidates;
 mod choice;
 mod combine;
-mod cores;
 mod early;
 mod effort;
 mod error;
@@ -43,6 +42,7 @@ mod triggers;
 mod waits;
 mod window;
 
+pub use effort::expected_seconds;
 pub use error::Error;
 pub use run::{Simulation, check_engine, run, run_as_large, share_in_windows, useful_threads};
 pub use sample::Sample;

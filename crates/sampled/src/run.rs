@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use fabric_engine::{
-    Attempts, Checkpoints, ModelRun, Observer, Placement, RunControl, RunOutput, SpareCores,
+    Attempts, Checkpoints, CoreShare, ModelRun, Observer, Placement, RunControl, RunOutput,
 };
 use fabric_fluid::Fluid;
 use fabric_measure::estimates::rests_on_few_operations;
@@ -16,7 +16,6 @@ use fabric_records::{Effect, Estimation, Records, Run, Summary};
 use crate::budget::Budget;
 use crate::choice::Chooser;
 use crate::combine::{Combined, FluidRun, combine};
-use crate::cores::Cores;
 use crate::fluid_pass::{FluidPass, Notes};
 use crate::gaps::{self, Evidence};
 use crate::sample::{Sample, Window};
@@ -57,10 +56,23 @@ pub struct Simulation<'a> {
 /// Refuses an `experiment` that its engine cannot simulate, or not in this `placement`.
 pub fn check_engine(experiment: &Experiment, placement: &Placement) -> Result<(), Error> {
     if experiment.fabric.settings.engine == Engine::Fluid || Budget::of(experiment).is_some() {
-        Cores::of(placement)?;
+        share_of(placement)?;
         Fluid::new(experiment)?;
     }
     Ok(())
+}
+
+/// Returns the cores that a `placement` gives a fluid pass.
+fn share_of(placement: &Placement) -> Result<CoreShare, Error> {
+    match placement {
+        &Placement::Threads(threads) => Ok(CoreShare::fixed(threads)),
+        Placement::Shared(share) => Ok(share.clone()),
+        _ => {
+            let problem = "only the packet engine can split a run over processes or machines; \
+                           leave out --processes";
+            Err(Error::Refused(problem.to_owned()))
+        }
+    }
 }
 
 /// Returns the share of the traffic of `experiment` that its windows are to have, if it has windows.
@@ -114,19 +126,19 @@ impl Simulation<'_> {
             executor: budget.and(self.executor).inspect(|it| it.pass_has_begun()),
             checkpoints,
             memory: budget.map(|it| it.memory),
-            idle: SpareCores::default(),
             should_stop: self.control.should_stop,
             is_over: false.into(),
         };
         std::thread::scope(|scope| {
-            let sampler = Sampler::new(scope, means, Cores::of(self.placement)?);
+            let sampler = Sampler::new(scope, means, share_of(self.placement)?);
             self.record(FluidPass::new(experiment, sampler, loads, notes)?, output)
         })
     }
 
     fn record(&self, mut pass: FluidPass<'_, '_>, mut output: RunOutput) -> Result<Summary, Error> {
         let (started, Self { experiment, checkpoints, .. }) = (Instant::now(), self);
-        let cores = pass.sampler.cores.all;
+        let cores = pass.sampler.cores.cores();
+        pass.sampler.cores.expect(pass.effort.seconds());
         let stages =
             pass.notes.as_ref().map_or([1.0; 2], |it| pass.effort.stages(it.budget, cores));
         let on_progress = &|share: f64| (self.control.on_progress)(share * stages[0]);
@@ -139,7 +151,7 @@ impl Simulation<'_> {
             }
             solos
         });
-        let threads = pass.sampler.cores.all;
+        let threads = pass.sampler.cores.cores();
         let recording = ModelRun {
             experiment,
             threads,
@@ -173,7 +185,7 @@ impl Simulation<'_> {
             }
             summary.wall_seconds += started.elapsed().as_secs_f64();
             summary.placement =
-                fabric_measure::phrases::counted(sampler.cores.all as u64, "thread");
+                fabric_measure::phrases::counted(sampler.most_cores as u64, "thread");
             Ok(summary)
         })
     }

@@ -1,15 +1,17 @@
 //! Runs the chosen windows side by side, and beside the fluid pass.
+//!
+//! The pass and each window have a share of the command's cores. A window begins as soon as there are a core and memory for it.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
-use fabric_engine::{Checkpoints, MemoryNeeds, RunControl, SpareCores, WindowThreads};
+use fabric_engine::{Checkpoints, CoreShare, MemoryNeeds, Reservation, RunControl};
 use fabric_model::Experiment;
 use fabric_model::units::Time;
 
 use crate::Error;
-use crate::cores::Cores;
+use crate::effort::seconds_of_window;
 use crate::sample::{Sample, Window};
 use crate::task::{WindowExecutor, WindowTask};
 
@@ -18,19 +20,13 @@ const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// A window may take minutes, so the progress is reported this often even if none has ended.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
-/// So many windows share the cores that the pass leaves, unless each would have less than one. With fewer threads
-/// each, the last would go on long after the pass.
-const WINDOWS_BESIDE_PASS: usize = 4;
-
 /// What the windows of one run have in common.
 pub(crate) struct Means<'a> {
     pub experiment: &'a Experiment,
     pub executor: Option<&'a dyn WindowExecutor>,
     pub checkpoints: Option<Checkpoints<'a>>,
-    /// Each window holds a whole fabric, so a large one shares its memory among several cores.
+    /// Each window holds a whole fabric, so memory may limit how many are under way.
     pub memory: Option<MemoryNeeds>,
-    /// The cores for which no window is left. Those under way borrow them.
-    pub idle: SpareCores,
     /// The run's cancellation.
     pub should_stop: &'a AtomicBool,
     /// It is set when nobody waits for the windows any more.
@@ -41,8 +37,15 @@ pub(crate) struct Means<'a> {
 pub(crate) struct Sampler<'scope, 'env> {
     scope: &'scope Scope<'scope, 'env>,
     means: &'env Means<'env>,
-    pub cores: Cores,
-    is_in_pass: bool,
+    /// The cores of the run's own thread, and the most that it can use.
+    pub cores: CoreShare,
+    useful_cores: usize,
+    /// The most cores that the pass and the windows have had together.
+    pub most_cores: usize,
+    /// The seconds of work that the run's own thread has left, while it waits for windows.
+    held_up: f64,
+    /// The sum of the work of waiting windows and of that, which the running windows were last told of.
+    told_behind: f64,
     waiting: Vec<WindowTask>,
     running: Vec<Running<'scope>>,
     /// Those of an earlier attempt at the run too.
@@ -53,22 +56,33 @@ pub(crate) struct Sampler<'scope, 'env> {
 
 struct Running<'scope> {
     thread: ScopedJoinHandle<'scope, Result<Sample, Error>>,
-    cores: usize,
+    /// It has none if an executor runs it.
+    cores: Option<CoreShare>,
     cost: f64,
     from: Time,
 }
 
 impl<'scope, 'env> Sampler<'scope, 'env> {
     /// Reads the samples that an earlier attempt has saved. This must come before the fluid pass takes a checkpoint.
-    pub fn new(scope: &'scope Scope<'scope, 'env>, means: &'env Means<'env>, cores: Cores) -> Self {
+    pub fn new(
+        scope: &'scope Scope<'scope, 'env>,
+        means: &'env Means<'env>,
+        cores: CoreShare,
+    ) -> Self {
         let saved = means.checkpoints.and_then(|checkpoints| {
             postcard::from_bytes(&zstd::decode_all(&checkpoints.read_annex()?[..]).ok()?).ok()
         });
+        let useful_cores = fabric_engine::useful_threads(&means.experiment.fabric.topology);
+        let most_cores = cores.cores();
+        cores.limit_to(useful_cores);
         Self {
             scope,
             means,
             cores,
-            is_in_pass: true,
+            useful_cores,
+            most_cores,
+            held_up: 0.0,
+            told_behind: 0.0,
             waiting: Vec::new(),
             running: Vec::new(),
             samples: saved.unwrap_or_default(),
@@ -95,54 +109,69 @@ impl<'scope, 'env> Sampler<'scope, 'env> {
         self.samples.iter().find(|sample| sample.window == *window)
     }
 
-    /// Starts what windows it can, and returns how many cores they leave free.
-    pub fn poll(&mut self) -> usize {
-        // A run whose last windows leave its own cores idle would only keep more of them from the other runs.
-        if self.is_in_pass || !self.waiting.is_empty() || self.means.idle.is_empty() {
-            self.cores.grow();
+    /// Takes the samples of the windows that have ended, and starts what others it can.
+    pub fn poll(&mut self) {
+        self.collect();
+        let (mut begun, pool) = (Vec::new(), self.cores.pool());
+        // The largest goes first. All have their shares before any begins, so that the first does not take every core.
+        while let Some(task) = self.waiting.last().filter(|_| self.failure.is_none()) {
+            let means = match (self.means.executor, self.means.memory) {
+                (None, Some(needs)) => {
+                    let Some(memory) = needs.try_reserve_window() else { break };
+                    let Some(cores) = pool.try_share(self.useful_cores) else { break };
+                    cores.expect(seconds_of_window(task.cost));
+                    Some((cores, memory))
+                }
+                _ => None,
+            };
+            begun.extend(self.waiting.pop().map(|task| (task, means)));
         }
+        let has_changed = !begun.is_empty();
+        begun.into_iter().for_each(|(task, means)| self.start(task, means));
+        let waiting = self.waiting.iter().map(|it| seconds_of_window(it.cost)).sum::<f64>();
+        let behind = (waiting + self.held_up) / self.running.len().max(1) as f64;
+        if std::mem::replace(&mut self.told_behind, behind) != behind || has_changed {
+            self.shares().for_each(|cores| cores.set_work_behind(behind));
+        }
+        let held = self.shares().chain([&self.cores]).map(CoreShare::held).sum::<usize>();
+        self.most_cores = self.most_cores.max(held.min(self.cores.pool().total()));
+    }
+
+    fn collect(&mut self) {
         for ended in self.running.extract_if(.., |it| it.thread.is_finished()) {
             match ended.thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)) {
                 Ok(sample) => self.samples.push(sample),
                 Err(error) => _ = self.failure.get_or_insert(error),
             }
         }
-        // The pass keeps half of the cores, because the later windows wait for its end.
-        let kept = if self.is_in_pass { self.cores.all.div_ceil(2) } else { 0 };
-        let (usable, cost) = (self.cores.all - kept, self.cost_left());
-        let mut free = self.cores.all - self.running.iter().map(|it| it.cores).sum::<usize>();
-        while let Some(task) = self.waiting.last().filter(|_| self.failure.is_none()) {
-            // The largest goes first, on its share of the cores, so that all end at about the same time.
-            let share = (task.cost / cost * usable as f64).round() as usize;
-            // The run has reserved the memory of one window.
-            let further = self.means.memory.filter(|_| free < self.cores.all && free > kept);
-            let least = further.map_or(1, |it| it.cores_per_window().min(self.cores.all));
-            let cores = match self.means.executor {
-                Some(_) => 0,
-                None if self.is_in_pass => least.max(usable / WINDOWS_BESIDE_PASS),
-                None => share.min(free).max(least),
-            };
-            if cores > free.saturating_sub(kept) {
-                break;
-            }
-            free -= cores;
-            self.start_largest(cores);
-        }
-        free
     }
 
-    fn start_largest(&mut self, cores: usize) {
-        let task = self.waiting.pop().expect("a window waits");
-        let (cost, Means { experiment, executor, idle, is_over, .. }) = (task.cost, self.means);
-        let from = task.window.span.from;
-        let work = move || match executor {
-            Some(executor) => executor.run(&task, experiment, is_over),
-            None => task.run_on(experiment, WindowThreads { own: cores, spare: idle }, is_over),
+    fn shares(&self) -> impl Iterator<Item = &CoreShare> {
+        self.running.iter().filter_map(|it| it.cores.as_ref())
+    }
+
+    fn start(&mut self, task: WindowTask, means: Option<(CoreShare, Reservation)>) {
+        let Means { experiment, executor, is_over, .. } = self.means;
+        let (cost, from) = (task.cost, task.window.span.from);
+        let cores = means.as_ref().map(|(cores, _)| cores.clone());
+        let work = move || match means {
+            Some((cores, _memory)) => {
+                let sample = task.run_on(experiment, &cores, is_over);
+                cores.limit_to(0);
+                sample
+            }
+            None => {
+                executor.expect("a window has cores or an executor").run(&task, experiment, is_over)
+            }
         };
         match std::thread::Builder::new().spawn_scoped(self.scope, work) {
             Ok(thread) => self.running.push(Running { thread, cores, cost, from }),
             Err(error) => self.failure = Some(fabric_engine::Error::no_thread(error).into()),
         }
+    }
+
+    fn has_windows_left(&self) -> bool {
+        !self.running.is_empty() || !(self.waiting.is_empty() || self.failure.is_some())
     }
 
     fn cost_left(&self) -> f64 {
@@ -166,22 +195,26 @@ impl<'scope, 'env> Sampler<'scope, 'env> {
     }
 
     fn lend_cores(&mut self) -> bool {
-        self.is_in_pass = false;
-        self.poll();
-        self.is_in_pass = true;
         let samples = self.samples.len();
-        while !self.running.is_empty() && !self.means.should_stop.load(Ordering::Relaxed) {
-            std::thread::sleep(POLL_INTERVAL);
-            if self.poll() > 0 && self.samples.len() > samples {
-                return true;
+        self.cores.limit_to(0);
+        self.held_up = self.cores.seconds_left();
+        while self.has_windows_left() && !self.means.should_stop.load(Ordering::Relaxed) {
+            self.collect();
+            if self.samples.len() == samples {
+                self.poll();
+            } else if self.cores.try_resume(self.useful_cores) {
+                break;
             }
+            std::thread::sleep(POLL_INTERVAL);
         }
-        false
+        self.cores.limit_to(self.useful_cores);
+        self.held_up = 0.0;
+        self.samples.len() > samples
     }
 
-    /// Lets the windows have all the cores.
+    /// Leaves the run's own thread one core, on which it chooses and combines windows.
     pub fn end_pass(&mut self) {
-        self.is_in_pass = false;
+        self.cores.limit_to(1);
         if let Some(executor) = self.means.executor {
             executor.pass_has_ended();
         }
@@ -189,10 +222,17 @@ impl<'scope, 'env> Sampler<'scope, 'env> {
 
     /// Waits until every window has a sample. `control` gets the share of them that has ended.
     pub fn wait(&mut self, control: &RunControl<'_>) -> Result<(), Error> {
-        let (all, mut lent, mut saved) = (self.cost_left(), 0, 0);
+        self.cores.limit_to(0);
+        let waited = self.wait_without_cores(control);
+        self.cores.limit_to(1);
+        waited
+    }
+
+    fn wait_without_cores(&mut self, control: &RunControl<'_>) -> Result<(), Error> {
+        let (all, mut saved) = (self.cost_left(), 0);
         let mut reported_at = Instant::now();
         loop {
-            let free = self.poll();
+            self.poll();
             if self.samples.len() > saved || reported_at.elapsed() >= PROGRESS_INTERVAL {
                 (control.on_progress)(1.0 - self.cost_left() / all.max(1.0));
                 reported_at = Instant::now();
@@ -208,13 +248,8 @@ impl<'scope, 'env> Sampler<'scope, 'env> {
             if let Some(error) = self.failure.take() {
                 return Err(error);
             }
-            if self.running.is_empty() {
-                self.means.idle.take(lent);
+            if !self.has_windows_left() {
                 return Ok(());
-            }
-            if self.waiting.is_empty() {
-                self.means.idle.give(free - lent);
-                lent = free;
             }
             std::thread::sleep(POLL_INTERVAL);
         }

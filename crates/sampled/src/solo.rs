@@ -10,9 +10,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use fabric_engine::{
-    Placement, RunControl, RunOutput, WindowThreads, initial_summary, write_records,
-};
+use fabric_engine::{CoreShare, Placement, RunControl, RunOutput, initial_summary, write_records};
 use fabric_fluid::{Fluid, Signals};
 use fabric_measure::{Loads, Metrics};
 use fabric_model::settings::Engine;
@@ -97,10 +95,11 @@ fn alone(experiment: &Experiment, tag: &str) -> Experiment {
 pub(crate) fn run(
     tag: &str,
     whole: &Experiment,
-    threads: WindowThreads<'_>,
+    threads: &CoreShare,
     should_stop: &AtomicBool,
 ) -> Result<Sample, Error> {
     let (experiment, scratch) = (&alone(whole, tag), scratch_folder()?);
+    threads.limit_to(1);
     let mut fluid_signals = Signals::default();
     let (_, fluid_figures, fluid) =
         measured(experiment, &scratch.path().join("fluid"), |output| {
@@ -108,8 +107,8 @@ pub(crate) fn run(
         })?;
     let (summary, figures, progress) =
         measured(experiment, &scratch.path().join("packets"), |output| {
-            let (max_threads, spare) = (threads.most(&experiment.fabric), threads.spare.clone());
-            let placement = Placement::Growing { threads: threads.own, max_threads, spare };
+            threads.limit_to(fabric_engine::useful_threads(&experiment.fabric.topology));
+            let placement = Placement::Shared(threads.clone());
             let on_progress = &|_| {};
             fabric_engine::run(
                 experiment,
@@ -117,6 +116,7 @@ pub(crate) fn run(
                 output,
                 &RunControl { on_progress, should_stop },
             )?;
+            threads.limit_to(1);
             ensure_wanted(should_stop)
         })?;
     let packets = WindowResult {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use fabric_engine::{SpareCores, WindowThreads};
+use fabric_engine::CoreShare;
 use fabric_fluid::{Fluid, Signals, State};
 use fabric_measure::Loads;
 use fabric_model::hand_over::HandOver;
@@ -83,14 +83,13 @@ impl WindowTask {
         threads: usize,
         should_stop: &AtomicBool,
     ) -> Result<Sample, Error> {
-        let threads = WindowThreads { own: threads, spare: &SpareCores::default() };
-        self.run_on(experiment, threads, should_stop)
+        self.run_on(experiment, &CoreShare::fixed(threads), should_stop)
     }
 
     pub(crate) fn run_on(
         &self,
         experiment: &Experiment,
-        threads: WindowThreads<'_>,
+        threads: &CoreShare,
         should_stop: &AtomicBool,
     ) -> Result<Sample, Error> {
         if let Some(tag) = self.window.solo_tag() {
@@ -102,15 +101,15 @@ impl WindowTask {
         let summary = fabric_engine::initial_summary(experiment, "window", "window");
         let summary = &Summary { engine: None, ..summary };
         let loads = &Loads::of(summary);
-        let fluid = self.model(experiment, threads.own)?;
-        let mut replay = Replay { fluid, threads: threads.own, should_stop };
+        let fluid = self.model(experiment, threads.cores())?;
+        let mut replay = Replay { fluid, threads, should_stop };
         replay.advance(span.from, |_| {})?;
         let state = (self.share < MAX_THINNED_SHARE).then(|| replay.fluid.state().clone());
         let whole = replay.measure(span, loads, fabric)?;
         let measure_without = |are_left_out: &dyn Fn(NodeId) -> bool| {
             let mut fluid = Fluid::from_state(experiment, state.clone().expect("it was kept"))?;
             fluid.leave_out(are_left_out);
-            Replay { fluid, threads: threads.own, should_stop }.measure(span, loads, fabric)
+            Replay { fluid, threads, should_stop }.measure(span, loads, fabric)
         };
         let (share, side) = self.thinned(whole, &fabric.topology, measure_without)?;
         drop(state);
@@ -179,7 +178,7 @@ struct FluidSide {
 /// The fluid model, going over a part of its run again.
 struct Replay<'a> {
     fluid: Fluid<'a>,
-    threads: usize,
+    threads: &'a CoreShare,
     should_stop: &'a AtomicBool,
 }
 
@@ -235,7 +234,7 @@ impl Replay<'_> {
                 return Err(fabric_engine::Error::StoppedInWindow.into());
             }
             let next = fluid.next_event().max(fluid.now()).next_multiple(REPLAY_STRIDE);
-            signals.add(fluid.advance(next.min(until), self.threads, &mut records));
+            signals.add(fluid.advance(next.min(until), self.threads.cores(), &mut records));
             on_records(&records);
             records.clear();
         }

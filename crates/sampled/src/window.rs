@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 
 use fabric_check::{Promise, check_records};
 use fabric_engine::{
-    RunControl, RunOutput, WindowEnd, WindowEvent, WindowThreads, run_window, write_records,
+    CoreShare, RunControl, RunOutput, WindowEnd, WindowEvent, run_window, write_records,
 };
 use fabric_measure::metrics::Measures;
 use fabric_measure::{Loads, Metric, Metrics, Requirement, Setup};
@@ -84,7 +84,7 @@ impl PacketWindow<'_> {
     pub fn run(
         &self,
         mut start: HandOver,
-        threads: WindowThreads<'_>,
+        threads: &CoreShare,
         should_stop: &AtomicBool,
     ) -> Result<WindowResult, Error> {
         let Self { experiment, summary, .. } = *self;

@@ -4,15 +4,17 @@
 //! each run is the most efficient. But 35 runs on 32 cores would then end with three runs on an
 //! otherwise idle machine. The remainder of three therefore goes first, on ten or eleven cores each,
 //! and the other runs follow as those cores become free. Runs that begin together divide the cores by their
-//! expected work, so that they end together. Once every run has started, cores that become free are offered to
-//! the runs that are still going.
+//! expected work, so that they end together. While they simulate, their cores are in [one pool](SpareCores), which moves
+//! them to the work that would end last. Once every run has started, it gets the cores of those that end too.
 
+use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Condvar, Mutex, MutexGuard};
 
-use fabric_engine::{Placement, SpareCores};
+use fabric_engine::{CoreShare, Placement, SpareCores};
+use itertools::Itertools;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustix::process::{Resource, getrlimit};
 
@@ -38,15 +40,24 @@ pub(crate) fn most_runs_at_once() -> usize {
 pub struct CoreAllocation<'a> {
     pool: &'a Pool,
     cores: usize,
+    /// Its place among the tasks, by falling work.
+    rank: usize,
 }
 
+#[derive(Default)]
 struct Pool {
     free: Mutex<usize>,
     freed: Condvar,
     spare: SpareCores,
+    /// The ranks of the tasks that have not had their turn. Tasks take turns only if all begin together.
+    before_turn: Mutex<BTreeSet<usize>>,
 }
 
 impl Pool {
+    fn before_turn(&self) -> MutexGuard<'_, BTreeSet<usize>> {
+        self.before_turn.lock().expect(NOT_POISONED)
+    }
+
     fn free(&self) -> MutexGuard<'_, usize> {
         self.free.lock().expect(NOT_POISONED)
     }
@@ -55,15 +66,24 @@ impl Pool {
 impl CoreAllocation<'_> {
     /// The placement for a run that can use up to `max_threads`. Cores beyond those are given back.
     pub fn placement(&mut self, max_threads: usize) -> Placement {
-        Placement::Growing {
-            threads: self.shrink_to(max_threads),
-            max_threads,
-            spare: self.pool.spare.clone(),
-        }
+        Placement::Shared(self.share(max_threads))
+    }
+
+    pub(crate) fn share(&mut self, max_threads: usize) -> CoreShare {
+        self.pool.spare.share(self.shrink_to(max_threads), max_threads)
+    }
+
+    /// Returns whether every task with more work has [had its turn](Self::end_turn).
+    pub(crate) fn has_turn(&self) -> bool {
+        self.pool.before_turn().first().is_none_or(|&first| first >= self.rank)
+    }
+
+    pub(crate) fn end_turn(&self) {
+        self.pool.before_turn().remove(&self.rank);
     }
 
     /// Gives back all but `max_threads` of its cores, and says how many it still has.
-    pub(crate) fn shrink_to(&mut self, max_threads: usize) -> usize {
+    fn shrink_to(&mut self, max_threads: usize) -> usize {
         let spare = self.cores.saturating_sub(max_threads);
         self.cores -= spare;
         *self.pool.free() += spare;
@@ -74,6 +94,7 @@ impl CoreAllocation<'_> {
 
 impl Drop for CoreAllocation<'_> {
     fn drop(&mut self) {
+        self.end_turn();
         self.shrink_to(0);
     }
 }
@@ -98,14 +119,19 @@ pub fn run_weighted_on_cores<Task: Sync, Done: Send, Failure: Send>(
     should_stop: &AtomicBool,
     work: impl Fn(&Task, &mut CoreAllocation<'_>) -> Result<Done, Failure> + Sync,
 ) -> Result<Vec<Done>, Failure> {
-    let pool =
-        &Pool { free: Mutex::new(cores), freed: Condvar::new(), spare: SpareCores::default() };
+    let pool = &Pool { free: Mutex::new(cores), ..Pool::default() };
+    let mut ranks = vec![0; tasks.len()];
+    let by_work = (0..tasks.len()).sorted_by(|&a, &b| weights[b].total_cmp(&weights[a]));
+    by_work.enumerate().for_each(|(rank, position)| ranks[position] = rank);
+    if tasks.len() <= cores && !weights.iter().all_equal() {
+        pool.before_turn().extend(0..tasks.len());
+    }
     let results = Mutex::new(Vec::new());
     // A caller that is one of rayon's threads does none of its pool's work while it waits here, and
     // all the others may be waiting too. So its tasks get pools of their own for their parallel parts.
     let is_called_from_rayon = rayon::current_thread_index().is_some();
     let execute = &|position: usize, cores, own_pool: Option<ThreadPool>| {
-        let mut allocation = CoreAllocation { pool, cores };
+        let mut allocation = CoreAllocation { pool, cores, rank: ranks[position] };
         let mut work = || work(&tasks[position], &mut allocation);
         let result = catch_unwind(AssertUnwindSafe(|| match own_pool {
             Some(own_pool) => own_pool.install(work),
@@ -119,6 +145,7 @@ pub fn run_weighted_on_cores<Task: Sync, Done: Send, Failure: Send>(
             let mut free =
                 pool.freed.wait_while(pool.free(), |free| *free == 0).expect(NOT_POISONED);
             if should_stop.load(Ordering::Relaxed) {
+                pool.before_turn().clear();
                 break;
             }
             let taken = share(position, weights, *free, cores);
@@ -132,6 +159,7 @@ pub fn run_weighted_on_cores<Task: Sync, Done: Send, Failure: Send>(
             });
             // If the system allows no more threads, the task is done on this one.
             if !is_started {
+                pool.before_turn().clear();
                 execute(position, taken, None);
             }
         }
@@ -213,19 +241,15 @@ mod tests {
     #[test]
     fn the_last_task_is_offered_the_cores_of_those_that_have_ended() {
         let (all_have_begun, should_stop) = (std::sync::Barrier::new(3), AtomicBool::new(false));
-        let gained = run_on_cores(&[0, 0, 4], 6, &should_stop, |&wanted, allocation| {
-            let Placement::Growing { threads: 2, spare, .. } = allocation.placement(6) else {
-                return Err("it has not a third of the cores");
-            };
+        let gained = run_on_cores(&[0, 0, 6], 6, &should_stop, |&wanted, allocation| {
+            let share = allocation.share(6);
             all_have_begun.wait();
-            let mut gained = 0;
-            while gained < wanted {
-                gained += spare.take(6);
+            while share.cores() < wanted {
                 std::thread::yield_now();
             }
-            Ok(gained)
+            Ok::<_, ()>(if wanted > 0 { share.cores() } else { 0 })
         });
-        assert_eq!(gained, Ok(vec![0, 0, 4]));
+        assert_eq!(gained, Ok(vec![0, 0, 6]));
     }
 
     #[test]

@@ -33,6 +33,7 @@ pub struct PreparedRun<'a> {
     label: &'a str,
     seed: u64,
     experiment: Experiment,
+    census: Census,
     needs: MemoryNeeds,
     memory: Option<Reservation>,
     recovery: Recovery<'a>,
@@ -95,11 +96,13 @@ impl<'a> PreparedRun<'a> {
             let needs = "the packet engine, and no more slices than `records.max_slice_rows`";
             return Err(Error::Refused(format!("`stop_at_miss` needs {needs}")));
         }
+        let census = Census::of(&experiment);
         Ok(Self {
             scenario,
             label,
             seed,
-            needs: MemoryNeeds::of(&experiment, &Census::of(&experiment)),
+            census,
+            needs: MemoryNeeds::of(&experiment, &census),
             memory: None,
             experiment,
             recovery: Recovery::default(),
@@ -114,10 +117,15 @@ impl<'a> PreparedRun<'a> {
         fabric_sampled::useful_threads(&self.experiment)
     }
 
-    /// Sets the run's memory aside, and returns whether it could. If not, the run will wait for others to release some.
-    pub(crate) fn try_reserve_memory(&mut self) -> bool {
-        self.memory = self.needs.try_reserve();
-        self.memory.is_some()
+    /// Returns about how many seconds the run takes on one core.
+    pub(crate) fn expected_seconds(&self) -> f64 {
+        fabric_sampled::expected_seconds(&self.experiment, &self.census)
+    }
+
+    /// Sets the run's memory aside, and returns whether the other runs leave enough for that.
+    pub(crate) fn try_reserve_memory(&mut self) -> Result<bool, Error> {
+        self.memory = self.needs.try_reserve().map_err(Error::Refused)?;
+        Ok(self.memory.is_some())
     }
 
     /// Changes how the run takes checkpoints and resumes.
@@ -164,6 +172,7 @@ impl<'a> PreparedRun<'a> {
             asked_unix_micros,
             auto_seeds,
             executor,
+            ..
         } = self;
         let _memory = match memory {
             Some(memory) => memory,

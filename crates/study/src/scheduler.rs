@@ -15,10 +15,10 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
-use fabric_engine::{Placement, RunControl};
+use fabric_engine::{CoreShare, Placement, RunControl};
 use fabric_model::Census;
-use fabric_model::settings::Engine;
 use fabric_records::{Run, SoFar, run_dir};
 use fabric_scenario::Scenario;
 use itertools::Itertools;
@@ -33,8 +33,10 @@ use crate::{
 /// it at every barrier, and all runs share one lock for their reports.
 const MIN_PROGRESS_STEP: f64 = 0.001;
 
-/// The transmission of an ACK takes this much longer than one of data, since a scheme acts on it.
-const EXTRA_COST_OF_AN_ACK: f64 = 0.6;
+const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// A run whose turn for memory has not come after this long is not just waiting for another to be built.
+const WAIT_BEFORE_LENDING: Duration = Duration::from_secs(1);
 
 /// How runs use this machine.
 #[derive(Clone)]
@@ -242,19 +244,34 @@ impl Slot<'_, '_> {
         let mut prepared = PreparedRun::new(scenario, label, seed)?
             .with(*recovery)
             .asked_for(*asked_unix_micros, self.scheduler.has_auto_seeds);
-        if !prepared.try_reserve_memory() {
-            // The other runs can use its cores meanwhile, and it borrows those of the first to end.
-            self.allocation.shrink_to(1);
-        }
         let placement = match subprocesses.clone() {
             Some(Subprocesses { count, command }) => {
                 Placement::Processes { count, command, dir: dir.join("processes") }
             }
-            None if self.fills_cores => self.allocation.placement(*cores),
-            None => self.allocation.placement(prepared.useful_threads()),
+            None => {
+                let max = if self.fills_cores { *cores } else { prepared.useful_threads() };
+                let share = self.allocation.share(max);
+                share.expect(prepared.expected_seconds());
+                self.wait_for_memory(&mut prepared, &share)?;
+                Placement::Shared(share)
+            }
         };
         let control = RunControl { on_progress: self.on_progress, should_stop: self.should_stop };
         prepared.run_followed(dir, &placement, &control, self.follower)
+    }
+
+    /// Sets a `run`'s memory aside. If not all runs fit, the longest go first, and use the `cores` of those that wait.
+    fn wait_for_memory(&self, run: &mut PreparedRun<'_>, cores: &CoreShare) -> Result<(), Error> {
+        let began = Instant::now();
+        while !(self.allocation.has_turn() && run.try_reserve_memory()?) {
+            if cores.held() > 0 && began.elapsed() > WAIT_BEFORE_LENDING {
+                cores.limit_to(0);
+            }
+            std::thread::sleep(MEMORY_POLL_INTERVAL);
+        }
+        self.allocation.end_turn();
+        cores.limit_to(cores.max());
+        Ok(())
     }
 }
 
@@ -291,20 +308,16 @@ impl Task for PlannedRun {
         Some(&self.dir)
     }
 
-    /// A scheme that has every packet acknowledged takes up to three times as long as one that does not.
+    /// One scheme can take three times as long as another.
     fn weights(runs: &[Self]) -> Option<Vec<f64>> {
         let of_labels = BTreeMap::from_iter(runs.iter().rev().map(|run| (&run.label, run)));
-        let has_packets =
-            |run: &&Self| run.scenario.engine(&run.label).is_ok_and(|it| it == Engine::Packet);
-        if of_labels.len() < 2 || !of_labels.values().all(has_packets) {
+        if of_labels.len() < 2 {
             return None;
         }
         let weigh = |(label, run): (_, &Self)| {
-            let census = Census::until_stopped(&run.scenario.build(&run.label, run.seed).ok()?);
-            Some((
-                label,
-                1.0 + census.link_transmissions + census.ack_transmissions * EXTRA_COST_OF_AN_ACK,
-            ))
+            let experiment = run.scenario.build(&run.label, run.seed).ok()?;
+            let census = Census::until_stopped(&experiment);
+            Some((label, f64::EPSILON + fabric_sampled::expected_seconds(&experiment, &census)))
         };
         let weights: BTreeMap<_, _> =
             of_labels.into_par_iter().map(weigh).collect::<Option<_>>()?;

@@ -235,10 +235,8 @@ impl Task {
         } else {
             Report::Threads { now: threads, useful }
         });
-        let (max_threads, spare) =
-            (useful.clamp(threads, self.max_threads), updates.for_run.clone());
-        let placement =
-            mesh.map_or(Placement::Growing { threads, max_threads, spare }, Placement::Machines);
+        let share = updates.for_run.share(threads, useful.clamp(threads, self.max_threads));
+        let placement = mesh.map_or(Placement::Shared(share), Placement::Machines);
         let on_begin = &|| report(&Report::CanGrow);
         let stop = StopBetweenWindows {
             is_asked: updates.should_finish_windows.clone(),

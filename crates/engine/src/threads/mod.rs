@@ -25,7 +25,7 @@ use crate::executor::{Executor, count_with_noun};
 use crate::horizon::Horizon;
 use crate::initial_state::{InitialState, MigratingNode, Snapshot};
 use crate::scheduler::Scheduler;
-use crate::spare_cores::{BorrowedCores, SpareCores};
+use crate::spare_cores::CoreShare;
 use partitions::Partitions;
 use tuner::{CpuUsage, Sample, ThreadTuner};
 
@@ -33,6 +33,9 @@ use tuner::{CpuUsage, Sample, ThreadTuner};
 /// times as long as that took, or as [`LEAST_RESIZE_TIME`].
 const RUNS_PER_RESIZE: u32 = 100;
 const LEAST_RESIZE_TIME: Duration = Duration::from_millis(1);
+
+/// A run keeps its cores until the nodes have run for this many times as long as the last repartitioning took.
+const RUNS_PER_CHANGE_OF_SHARE: u32 = 15;
 
 /// A long epoch gets a barrier after this much wall time, divided by the threads that the run may use.
 /// A run can then be stopped soon, its records take little memory, and barriers take little of its time.
@@ -47,7 +50,9 @@ struct ThreadExecutor<'a> {
     pool: Pool,
     /// The most threads that the run may use now.
     threads: usize,
-    borrowed: BorrowedCores,
+    /// The most that it has ever been allowed.
+    most_threads: usize,
+    share: Option<&'a CoreShare>,
     tuner: ThreadTuner,
     script: Cycle<Iter<'a, usize>>,
     /// The number of threads that the tuner has asked for. Repartitioning is put off until the next
@@ -66,43 +71,31 @@ struct ThreadExecutor<'a> {
 pub(crate) struct ThreadBudget<'a> {
     /// The largest number of threads that the run starts with.
     pub threads: usize,
-    /// Set if the run may add threads later.
-    pub growth: Option<Growth<'a>>,
+    /// If set, it says at each barrier how many threads the run may use from then on.
+    pub share: Option<&'a CoreShare>,
     /// If not empty, the numbers of threads to use in successive epochs, whatever the tuner asks
     /// for.
     pub script: &'a [usize],
-}
-
-/// Permission for a run to grow to `max_threads` threads, by borrowing `spare` cores.
-pub(crate) struct Growth<'a> {
-    pub max_threads: usize,
-    pub spare: &'a SpareCores,
 }
 
 /// Starts the threads, distributes the nodes among them, and calls `coordinate` with the executor.
 /// The threads end when that call returns.
 pub(crate) fn with_executor<T, E: From<Error>>(
     fabric: &Fabric,
-    ThreadBudget { threads, growth, script }: ThreadBudget<'_>,
+    ThreadBudget { threads, share, script }: ThreadBudget<'_>,
     states: Vec<InitialState>,
     coordinate: impl FnOnce(&mut dyn Executor) -> Result<T, E>,
 ) -> Result<T, E> {
     let active = threads.min(fabric.topology.hosts().count()).max(1);
-    let borrowed = match growth {
-        Some(Growth { max_threads, spare }) if max_threads > active => {
-            let max_threads = max_threads.min(cores()).min(fabric.topology.hosts().count());
-            BorrowedCores::new(spare, max_threads.saturating_sub(active))
-        }
-        _ => BorrowedCores::default(),
-    };
-    let mut pool = Pool::new(active + borrowed.max());
+    let mut pool = Pool::new(share.map_or(active, CoreShare::max).max(active));
     let events = vec![0; states.len()];
     coordinate(&mut ThreadExecutor {
         fabric,
         partitions: Partitions::new(fabric, (states, events), active, &mut pool),
         pool,
         threads: active,
-        borrowed,
+        most_threads: active,
+        share,
         tuner: ThreadTuner::new(active, if active == 1 { 1 } else { active.min(cores()) }),
         script: script.iter().cycle(),
         next_active: None,
@@ -125,12 +118,14 @@ impl Drop for ThreadExecutor<'_> {
 }
 
 impl ThreadExecutor<'_> {
-    /// Borrows as many spare cores as the budget allows, and lets the tuner use them.
-    fn grow(&mut self) {
-        let cores = self.borrowed.borrow_more();
-        self.threads += cores;
-        if cores > 0 {
-            self.next_active = self.tuner.allow_more(cores).or(self.next_active);
+    /// Takes or returns the cores that its share says, and tells the tuner.
+    fn follow_share(&mut self) {
+        let may_resize = self.time_since_resize >= self.resize_time * RUNS_PER_CHANGE_OF_SHARE;
+        let Some(threads) = self.share.filter(|_| may_resize).map(CoreShare::cores) else { return };
+        if std::mem::replace(&mut self.threads, threads) != threads {
+            let limit = threads.min(cores()).min(self.fabric.topology.hosts().count());
+            self.most_threads = self.most_threads.max(limit);
+            self.next_active = self.tuner.set_limit(limit).or(self.next_active);
         }
     }
 
@@ -173,7 +168,7 @@ impl Executor for ThreadExecutor<'_> {
     }
 
     fn advance_to(&mut self, from: Time, horizon: &mut Horizon) -> Result<BarrierReport, Error> {
-        self.grow();
+        self.follow_share();
         let (scripted, asked_for) = (self.script.next().copied(), self.next_active.take());
         if let Some(active) = scripted.or(asked_for)
             && active != self.partitions.threads
@@ -230,6 +225,6 @@ impl Executor for ThreadExecutor<'_> {
     }
 
     fn placement(&self) -> String {
-        count_with_noun(self.threads, "thread", "threads")
+        count_with_noun(self.most_threads, "thread", "threads")
     }
 }

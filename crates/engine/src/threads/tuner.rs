@@ -131,15 +131,15 @@ impl ThreadTuner {
         self.threads <= self.max_threads
     }
 
-    /// Raises the limit by `extra` threads. A run that was using nearly all its threads should take
-    /// the new ones at once, so for such a run this returns the new number of threads.
-    pub fn allow_more(&mut self, extra: usize) -> Option<usize> {
+    /// Changes the limit to `max_threads`. A run that was using nearly all its threads should take
+    /// new ones at once, and one that has too many must give them up. For those this returns the new number.
+    pub fn set_limit(&mut self, max_threads: usize) -> Option<usize> {
         let threads =
             self.baseline.map_or(self.threads, |(baseline, _)| baseline.max(self.threads));
         let was_full = threads * 4 >= self.max_threads * 3;
-        self.max_threads += extra;
-        was_full.then(|| {
-            let Self { max_threads, trial_cost, work_per_epoch, .. } = *self;
+        self.max_threads = max_threads;
+        (was_full || threads > max_threads).then(|| {
+            let Self { trial_cost, work_per_epoch, .. } = *self;
             *self = Self { trial_cost, work_per_epoch, ..Self::new(max_threads, max_threads) };
             max_threads
         })
@@ -311,8 +311,8 @@ mod tests {
 
     #[test]
     fn a_run_at_its_limit_takes_new_cores_at_once_and_one_far_below_it_leaves_them_for_later() {
-        assert_eq!(ThreadTuner::new(16, 16).allow_more(16), Some(32));
-        assert_eq!(ThreadTuner::new(1, 16).allow_more(16), None);
+        assert_eq!(ThreadTuner::new(16, 16).set_limit(32), Some(32));
+        assert_eq!(ThreadTuner::new(1, 16).set_limit(32), None);
     }
 
     #[test]

@@ -119,8 +119,7 @@ fn a_run_that_borrows_spare_cores_gives_the_same_records_and_returns_the_cores()
     let (setup, spare) = (scenario_with_faults(1), SpareCores::default());
     spare.give(5);
 
-    let grown =
-        setup.run_on(&Placement::Growing { threads: 1, max_threads: 4, spare: spare.clone() });
+    let grown = setup.run_on(&Placement::Shared(spare.share(1, 4)));
     assert_eq!(grown.summary().digest, setup.run().summary().digest);
     assert_eq!(spare.take(usize::MAX), 5);
     let cores = std::thread::available_parallelism().unwrap().get();

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
 
-use fabric_engine::{RunControl, SpareCores, WindowEvent, WindowThreads, run_window};
+use fabric_engine::{CoreShare, RunControl, WindowEvent, run_window};
 use fabric_fluid::Fluid;
 use fabric_model::Experiment;
 use fabric_model::hand_over::{HandOver, HostState};
@@ -33,7 +33,7 @@ fn fluid_at(experiment: &Experiment, time: Time) -> HandOver {
 
 fn packets(experiment: &Experiment, start: &HandOver, until: Time) -> (Vec<Record>, HandOver) {
     let control = RunControl { on_progress: &|_| {}, should_stop: &AtomicBool::new(false) };
-    let threads = WindowThreads { own: 1, spare: &SpareCores::default() };
+    let threads = &CoreShare::fixed(1);
     let mut records = Vec::new();
     let end = run_window(experiment, start, start.now..until, threads, &control, |event| {
         if let WindowEvent::Records(batch) = event {
