@@ -1033,6 +1033,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A NIC that restarted before its first message waited for a dead host](unused-nic-waits-for-a-dead-host-after-a-restart.md)
 - [Earlier clients sent the token across the network to an upgraded fabric](earlier-clients-send-the-token-to-an-upgraded-fabric.md)
 - [A message failed early for an outage from before it was sent](message-fails-for-an-outage-from-before-it-was-sent.md)
+- [A leaf that never ran at time zero believed a NIC that had](leaf-believes-a-nic-that-started-at-time-zero-without-it.md)
 
 ## Tests, builds, reviews and documents
 

@@ -6,7 +6,7 @@ The README said that 114 of 114 times agree with uet-htsim. A reviewer ran all f
 
 ## Cause
 
-The figure was that of the only mode which can fail the validation. The misses were told only at the end of [the page](../../docs/validation-uet.md#known-misses).
+The figure was that of the only mode which can fail the validation. The misses were told only at the end of [the page](../../validation/uet-htsim.md#known-misses).
 
 ## Fix
 

@@ -86,7 +86,8 @@ pub struct Process<'a> {
     now: Time,
     /// The modelled switch or NIC, once the node knows the simulated time at which it starts.
     device: Option<Device<'a>>,
-    /// When the node switched its device on, if it did so at time zero.
+    /// When the node switched its device on, if it did so at time zero. For a switch, a link that comes up at
+    /// time zero counts too.
     started_from_zero_at: Option<Instant>,
     /// Whether the event log shows that an earlier process switched the device on.
     was_switched_on: bool,
@@ -255,8 +256,8 @@ impl<'a> Process<'a> {
         }
         self.links.maintain(passed);
         self.pacer.accrue(passed, self.now, self.links.frontier);
-        if self.nic_adapter.is_none() && (self.is_fabric_older() || self.is_outrun_at_start()) {
-            self.rollback_guard.handle_early_start();
+        if self.nic_adapter.is_none() {
+            self.watch_for_early_start();
         }
         self.handle_link_events()?;
         for (host, socket) in self.links.replication_calls.drain(..) {
@@ -434,6 +435,17 @@ impl<'a> Process<'a> {
             self.outcomes.is_replacement = self.folder.is_replacement(self.id);
         }
         Ok(())
+    }
+
+    /// A NIC that meets its leaf at time zero starts at once, and takes the fabric for a new one. The leaf may
+    /// wait for other neighbours and start only at the fabric's true time, so it watches from that meeting on.
+    fn watch_for_early_start(&mut self) {
+        if self.links.join_times().any(|at| at == Time::ZERO) {
+            self.started_from_zero_at.get_or_insert_with(Instant::now);
+        }
+        if self.is_fabric_older() || self.is_outrun_at_start() {
+            self.rollback_guard.handle_early_start();
+        }
     }
 
     /// A NIC and a leaf that both have empty disks meet at time zero, as in a new fabric. Returns

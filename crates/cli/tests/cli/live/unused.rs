@@ -50,38 +50,72 @@ fn an_unused_nic_needs_no_dead_host_if_it_and_its_leaf_restart_in_turn() {
     }
 }
 
+/// Host 0 has sent to host 2, and is dead. Only host 1 still knows the time, and the other nodes are down with empty disks.
+fn fabric_that_has_forgotten_host_2() -> Live {
+    let live = Live::up(TWO_RACKS, "");
+    live.deliver((0, 2), 0..2);
+    live.wait_for_simulated_time(1000);
+    live.kill(0);
+    live.kill_and_empty(&[2, 3, 4, 5, 6, 7]);
+    for entry in std::fs::read_dir(live.test_dir.path("machine-0/locks")).unwrap() {
+        let path = entry.unwrap().path();
+        if path.file_name().unwrap().to_string_lossy().starts_with("2.") {
+            std::fs::remove_file(path).unwrap();
+        }
+    }
+    live
+}
+
+fn expect_successor_of_host_2_to_wait(live: &Live, restarts: impl IntoIterator<Item = Running>) {
+    wait_for("the time", || (live.node(5)["fabric_time_ns"].as_u64()? > 1_000_000).then_some(()));
+
+    live.replace_disk(2, &DiskImage::new());
+    let restart = live.start_again(2);
+    let _client = live.say(2, "recv\n");
+    live.wait_until_it_awaits_host(2, 0);
+    live.call("restart 0").exits(0);
+    live.wait_for_refusal(2, "host 0 holds its receipt for 2 messages");
+    restarts.into_iter().chain([restart]).for_each(|it| _ = it.wait());
+}
+
 #[test]
 fn a_nic_that_only_seems_unused_waits_for_the_dead_host_that_knows_better() {
     // The second time, the rack meets at time zero before the other rack tells it the true time.
     for is_rest_stopped in [false, true] {
-        let live = Live::up(TWO_RACKS, "");
-        live.deliver((0, 2), 0..2);
-        live.wait_for_simulated_time(1000);
-        live.kill(0);
-        let lost = [2, 3, 4, 5, 6, 7];
-        live.kill_and_empty(&lost);
-        for entry in std::fs::read_dir(live.test_dir.path("machine-0/locks")).unwrap() {
-            let path = entry.unwrap().path();
-            if path.file_name().unwrap().to_string_lossy().starts_with("2.") {
-                std::fs::remove_file(path).unwrap();
-            }
-        }
-        // Only host 1 still knows the time.
+        let live = fabric_that_has_forgotten_host_2();
         live.signal(1, if is_rest_stopped { Signal::STOP } else { Signal::CONT });
-        let restarts = lost.map(|id| live.start_again(id));
+        let restarts = [2, 3, 4, 5, 6, 7].map(|id| live.start_again(id));
         wait_for("it to serve", || (live.node(2)["is_serving"] == true).then_some(()));
         live.kill(2);
         live.signal(1, Signal::CONT);
-        wait_for("the time", || {
-            (live.node(5)["fabric_time_ns"].as_u64()? > 1_000_000).then_some(())
-        });
-
-        live.replace_disk(2, &DiskImage::new());
-        let restart = live.start_again(2);
-        let _client = live.say(2, "recv\n");
-        live.wait_until_it_awaits_host(2, 0);
-        live.call("restart 0").exits(0);
-        live.wait_for_refusal(2, "host 0 holds its receipt for 2 messages");
-        restarts.into_iter().chain([restart]).for_each(|it| _ = it.wait());
+        expect_successor_of_host_2_to_wait(&live, restarts);
     }
+}
+
+#[test]
+fn a_leaf_that_never_ran_at_time_zero_does_not_believe_a_nic_that_did() {
+    let live = fabric_that_has_forgotten_host_2();
+    // These are the NIC, its leaf and its backups. The leaf waits for host 3, so its clock never starts.
+    live.signal(1, Signal::STOP);
+    let mut restarts = Vec::from([2, 4, 5, 6, 7].map(|id| live.start_again(id)));
+    wait_for("it to serve", || (live.node(2)["is_serving"] == true).then_some(()));
+    live.wait_for_neighbours(5, 3);
+    live.kill(2);
+    // No link of time zero is left when the leaf learns the true time.
+    live.kill_and_empty(&[4, 6, 7]);
+    live.wait_for_neighbours(5, 0);
+    live.signal(1, Signal::CONT);
+    restarts.push(live.start_again(4));
+    wait_for("the time", || (live.node(4)["fabric_time_ns"].as_u64()? > 1_000_000).then_some(()));
+    live.signal(5, Signal::STOP);
+    restarts.extend([6, 7].map(|id| live.start_again(id)));
+    for id in [6, 7] {
+        wait_for("the time", || {
+            (live.node(id)["fabric_time_ns"].as_u64()? > 1_000_000).then_some(())
+        });
+    }
+    live.signal(5, Signal::CONT);
+    wait_for("the time", || (live.node(5)["fabric_time_ns"].as_u64()? > 1_000_000).then_some(()));
+    restarts.push(live.start_again(3));
+    expect_successor_of_host_2_to_wait(&live, restarts);
 }
