@@ -1,1 +1,1 @@
-"""An audit of fabric-bench from outside. docs/promises.md says what it checks, and how."""
+"""An audit of fabric-bench from outside. audit/README.md says what it checks, and how."""

@@ -1,4 +1,4 @@
-"""Audits fabric-bench's promises from outside: see docs/promises.md.
+"""Audits fabric-bench's promises from outside: see audit/README.md.
 
 Exit codes: 0 all kept, 1 a promise broken or a check blind, 3 the audit did not reach its end.
 """
@@ -39,7 +39,7 @@ def parse():
     live = commands.add_parser("live-clients", parents=[common], help="only load and record a fabric of your own")
     live.add_argument("file", type=Path, metavar="FABRIC.json")
     # Off by default, because a failed message is otherwise a broken promise. Use it only if faults last so long that
-    # messages rightly fail. It has no gain to measure, and no journal entry covers it; see docs/promises.md.
+    # messages rightly fail. It has no gain to measure, and no journal entry covers it; see audit/README.md.
     live.add_argument("--may-fail", action="store_true", help="your faults outlast nic.give_up_after")
     cluster = commands.add_parser("cluster-clients", parents=[common], help="the same for a cluster of your own")
     cluster.add_argument("file", type=Path, metavar="CLUSTER.toml")

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from .judge import CHECKS
 
-PAGE = (Path(__file__).parent.parent / "docs/promises.md").read_text()
+PAGE = (Path(__file__).parent / "README.md").read_text()
 
 
 class ThePublishedAudit(unittest.TestCase):

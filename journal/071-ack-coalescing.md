@@ -73,7 +73,7 @@ The first version passed its own tests, but three faults came to light when `"au
 - A crash made a QP forget that it was owed an ACK, which gave its messages more time before they failed.
 - Under selective repeat, an interval of 256 packets caused needless retransmissions. `"auto"` now uses that interval only with go-back-N, which is what the NICs that it comes from do.
 
-[The campaign of combinations](../docs/check.md#the-campaign) found two more. Both were older than coalescing, and needed `nic.timeout_action = "probe"`, which no
+[The campaign of combinations](../audit/campaigns.md) found two more. Both were older than coalescing, and needed `nic.timeout_action = "probe"`, which no
 campaign had drawn together with flowlets or spraying.
 
 - The NAK of a probe that may have overtaken data moved `snd_una` but not the scoreboard, which broke an invariant.

@@ -3,7 +3,7 @@
 ## The problem
 
 We had SimAI's results for 39 collectives, and wanted `--profile simai` to agree on sizes and topologies that we had not seen. So each setting had to come
-from how SimAI works, and none from a fit. [The results](../docs/validation-simai.md) are on their own page. This entry has the three decisions that were not obvious, and the search for the cause of the largest difference.
+from how SimAI works, and none from a fit. [The results](../validation/simai.md) are on their own page. This entry has the three decisions that were not obvious, and the search for the cause of the largest difference.
 
 ## When a receiver learns of a message
 

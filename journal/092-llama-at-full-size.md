@@ -59,3 +59,27 @@ A release build of c413d341 repeated it with `--threads 4`, at a load average of
 
 The bytes of each kind, the iteration's 3,039 ms and the read p99 of 8.84 ms are the same. The most exposed rank is now one of the second stage, with 593 ms. The critical path has 110 ms of data collectives and 18 ms of
 pipeline sends, and the slowest part of the checkpoint takes 153 ms.
+
+## The run at commit 769c2bab
+
+[`scenarios/llama-70b.toml`](../scenarios/llama-70b.toml) is one iteration on 256 servers of 8 GPUs with 400 Gb/s each, with tensor 8, pipeline 4 and data 64.
+Storage reads of 256 to 1 go on throughout, and a checkpoint of 988 GB follows.
+
+```sh
+fabric-bench describe llama-70b
+```
+
+`fabric-bench run scenarios/llama-70b.toml` simulates it under DCQCN. With seed 1 it met all three of its requirements. These figures are those of commit 769c2bab.
+
+| Figure | Result |
+|---|---|
+| Iteration time | 3.05 s. The requirement is 3.3 s, and no network can beat 2.97 s |
+| Its critical path | 2.25 s of computation, 538 ms of tensor collectives on NVLink, 246 ms of data collectives and 19 ms of pipeline sends |
+| Exposed communication | 722 ms, on the most exposed rank |
+| Read p99 | 8.6 ms. The requirement is 11 ms, and a read takes 5.5 ms alone |
+| The slowest rank's part of the checkpoint | 188 ms |
+| Payload on the network | 28.3 TB: 27.1 TB for training, 0.15 TB of NCCL's flags, 988 GB for the checkpoint and 34 GB of reads |
+| Messages and link transmissions | 39.6 million and 15.2 billion |
+| Disk | 754 MB. [Checkpoints of the run](../docs/checkpoints.md), which were turned off, take several GB more while it runs |
+
+It took 52 minutes with `--threads 4`, in a development build on an overloaded machine. We have not timed it on an idle one.

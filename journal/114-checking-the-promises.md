@@ -1,6 +1,6 @@
 # Checking the promises from outside
 
-Each batch of fixes is checked against [the list of promises](../docs/promise-list.md), with a new seed. The outside check and the campaign are the reviewers' own programs, and are not part of the project.
+Each batch of fixes is checked against [the list of promises](../audit/promise-list.md), with a new seed. The outside check and the campaign are the reviewers' own programs, and are not part of the project.
 
 ## At commit 5ac316ee
 
@@ -329,7 +329,7 @@ Nothing was run again to make it pass. Any fixes that followed that commit are n
 | The campaign | `campaign --first N760000 --jobs 1 --seconds 60`, for each style N from 0 to 12 | 539 scenarios judged, and 29 refused. It flagged none, and gave 3 leads, which are traced below |
 
 - **The outside check.** Its live fabric, a Clos of 6 hosts under `credit`, met 82 faults. The cluster met 29 faults and `run --processes` 65.
-- **The audit** injected 50 faults into its main cluster, which confirmed 2,502 results, and 62 into its main live fabric, which delivered all of 25,946 messages. [Its figures](../docs/promises.md#figures) have the rest.
+- **The audit** injected 50 faults into its main cluster, which confirmed 2,502 results, and 62 into its main live fabric, which delivered all of 25,946 messages. [Its figures](../audit/README.md#figures) have the rest.
 - **The campaign's** scenarios had 5,397 faults and 1.0 million messages. It made 416 comparisons of placements and resumed 70 runs.
 
 ### The campaign's leads

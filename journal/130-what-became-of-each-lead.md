@@ -83,7 +83,7 @@ Each link from "Fixed" leads to the cause and the test.
 | `timely` takes 9 s in a large lossy incast | That is [congestion collapse](bugs/go-back-n-fails-messages-at-a-slow-lossy-receiver.md) under go-back-N, and everything is delivered |
 | A live fabric reuses positions if every disk is rolled back | No node can know. [The README](../README.md#known-issues) says so |
 | A lone `nscc` flow gets 64% of a link of 10 Gb/s | They saw the same in uet-htsim, which [the scheme follows](../docs/schemes/nscc.md). We did not repeat that comparison |
-| `pfc-ecmp`, PowerTCP and SimAI's largest rings differ from their references | The pages on [uet-htsim](../docs/validation-uet.md), [PowerTCP](../docs/schemes/powertcp.md) and [SimAI](../docs/validation-simai.md#where-we-differ) state the differences |
+| `pfc-ecmp`, PowerTCP and SimAI's largest rings differ from their references | The pages on [uet-htsim](../validation/uet-htsim.md), [PowerTCP](../docs/schemes/powertcp.md) and [SimAI](../validation/simai.md#where-we-differ) state the differences |
 
 ## Another search of the engine
 

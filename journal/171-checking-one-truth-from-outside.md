@@ -1,6 +1,6 @@
 # Checking one truth from outside
 
-A checker who wrote none of the code brought [the cluster's promises](../docs/promise-list.md#6-the-cluster) up to date after [the redesign](160-one-truth.md), and checked them from the documents.
+A checker who wrote none of the code brought [the cluster's promises](../audit/promise-list.md#6-the-cluster) up to date after [the redesign](160-one-truth.md), and checked them from the documents.
 Clients recorded what they sent and got back while machines failed, and a judge read those records afterwards. The programs that are not the audit are the checker's own, and are not part of the project.
 
 Two dev builds were checked: commit 22d35dbb, and then a build whose `crates/cluster` is that of 53e1825c, which has [the review's fixes](170-reviewing-one-truth.md).

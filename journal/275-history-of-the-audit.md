@@ -1,6 +1,6 @@
 # The audit's history
 
-The recorded runs of [the audit](../docs/promises.md) before the latest, and what failed in them. The latest is under [Figures](../docs/promises.md#figures).
+The recorded runs of [the audit](../docs/promises.md) before the latest, and what failed in them. The latest is under [Figures](../audit/README.md#figures).
 
 ## From 6434f7b9 to c413d341
 

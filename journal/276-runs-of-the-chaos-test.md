@@ -1,6 +1,6 @@
 # Runs of the chaos test
 
-[The manual](../docs/chaos.md) has the method. All these runs are from before commit 578639dc.
+[The manual](../audit/chaos.md) has the method. All these runs are from before commit 578639dc.
 
 ## Results on one machine
 

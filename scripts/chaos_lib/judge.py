@@ -18,7 +18,7 @@ def declare(parser):
 
 def declare_leniency(parser):
     # Off by default, because a failed message is otherwise a broken promise. Use it only if faults last so long that
-    # messages rightly fail. It has no gain to measure, and no journal entry covers it; see docs/chaos.md.
+    # messages rightly fail. It has no gain to measure, and no journal entry covers it; see audit/chaos.md.
     parser.add_argument("--allow-failed", action="store_true", help="faults outlast nic.give_up_after")
 
 

@@ -48,7 +48,7 @@ def declare_traffic(parser):
     add("--window", type=int, default=4, help="messages under way from each host (4)")
     add("--bytes", type=int, default=65536, help="payloads are from 0 to this long (65536)")
     # Off by default, and no reason is recorded. Set it to test delivery on a priority that may drop packets too. No
-    # gain was measured, and no journal entry covers it; see docs/chaos.md.
+    # gain was measured, and no journal entry covers it; see audit/chaos.md.
     add("--lossy", type=float, default=0, help="the share sent on a lossy priority (0)")
     add("--seed", type=int, default=1)
 

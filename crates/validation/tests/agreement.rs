@@ -48,7 +48,7 @@ fn flows_that_join_one_by_one_agree() {
     assert_eq!(identical_after_agreeing("fair-4", &["dcqcn", "dctcp", "timely"]), ["dctcp"]);
 }
 
-/// How HPCC shares the link turns on the order of simultaneous arrivals; see docs/validation.md.
+/// How HPCC shares the link turns on the order of simultaneous arrivals; see validation/hpcc-ns3.md.
 #[test]
 fn under_hpcc_they_miss_only_the_median() {
     let misses = Vec::from_iter(compare("fair-4", &["hpcc"])[0].misses().map(|miss| miss.figure));

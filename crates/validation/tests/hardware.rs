@@ -26,7 +26,7 @@ fn assert_gate_passes(case: u32) {
 fn the_published_results_are_those_of_this_code() {
     const BEGIN: &str = "rewrites them. -->\n";
     const END: &str = "<!-- The results of `validate hardware` end here. -->";
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/validation.md");
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../validation/hardware.md");
     let page = fs::read_to_string(&path).unwrap();
     let (before, rest) = page.split_once(BEGIN).unwrap();
     let (published, after) = rest.split_once(END).unwrap();
@@ -35,7 +35,10 @@ fn the_published_results_are_those_of_this_code() {
         return fs::write(&path, [before, BEGIN, &current, END, after].concat()).unwrap();
     }
     let difference = published.lines().zip(current.lines()).find(|(old, new)| old != new);
-    assert!(published == current, "{difference:#?}\nUPDATE_EXPECT=1 rewrites docs/validation.md");
+    assert!(
+        published == current,
+        "{difference:#?}\nUPDATE_EXPECT=1 rewrites validation/hardware.md"
+    );
 }
 
 #[test]

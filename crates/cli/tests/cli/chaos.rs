@@ -1,4 +1,4 @@
-//! `scripts/chaos`, which judges a live fabric by what its clients saw. See docs/chaos.md.
+//! `scripts/chaos`, which judges a live fabric by what its clients saw. See audit/chaos.md.
 
 use std::path::Path;
 use std::process::Command;

@@ -60,12 +60,12 @@ fn the_page_keeps_what_a_person_wrote_and_replaces_its_own_part() {
 /// Without a receipt, `validate --page` would leave a copy of each plot that it redraws in a fresh clone.
 #[test]
 fn the_published_plots_come_with_their_receipts() {
-    let docs = shipped("../docs");
-    let plots = names_in(&docs.join("validation")).into_iter();
-    let plots = Vec::from_iter(plots.map(|name| format!("validation/{name}")));
+    let folder = shipped("../validation");
+    let plots = names_in(&folder.join("hpcc-ns3")).into_iter();
+    let plots = Vec::from_iter(plots.map(|name| format!("hpcc-ns3/{name}")));
     assert!(!plots.is_empty());
-    let checked = fabric_durable::Outputs::new(&docs, "validate").check(&plots);
-    checked.expect("commit docs/.fabric-bench-outputs together with the plots");
+    let checked = fabric_durable::Outputs::new(&folder, "validate").check(&plots);
+    checked.expect("commit validation/.fabric-bench-outputs together with the plots");
 }
 
 #[test]
