@@ -405,3 +405,4 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1275 [An outside test of the new core, the estimates, figures so far and `compare`](1275-an-outside-test-of-the-new-core-and-estimates.md)
 - 1280 [A review of the tests that changed with the new packet core](1280-review-of-changed-tests.md)
 - 1460 [A shorter manual](1460-the-manual.md)
+- 1461 [A library for shell scripts, and cycles between files](1461-shell-parsers-and-cycles.md)

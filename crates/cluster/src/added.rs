@@ -6,26 +6,13 @@
 
 use std::path::Path;
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use crate::ServerFile;
+use crate::config::AddedServer;
 use crate::error::Result;
 use crate::members::Members;
-use crate::setup::rewrite;
-
-/// A server that `add-server` has made a file for. It may have been removed since.
-#[derive(Clone, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct AddedServer {
-    pub number: usize,
-    /// Its API.
-    pub url: String,
-    /// Certificates of which one has signed its own, as PEM.
-    pub authority: Option<String>,
-    /// Whether it is known to have joined. `add-server` cannot know, so servers add a second note.
-    #[serde(default)]
-    pub has_joined: bool,
-}
+use crate::rewrite::rewrite;
 
 impl ServerFile {
     /// The servers that this file names, and that `members` knows nothing of.

@@ -11,12 +11,10 @@ use reqwest::Url;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::added::AddedServer;
-use crate::endorsement::Endorsement;
+use crate::certificates::{Endorsement, Serial};
 use crate::error::{Kind, Result};
 use crate::machine;
-use crate::members::{Addresses, DEFAULT_COPIES, Members};
-use crate::revocation::Serial;
+use crate::members::{Addresses, DEFAULT_COPIES, Members, removal_of, server_name};
 
 const MIN_TOKEN_LENGTH: usize = 16;
 /// The highest number of a server. Each that is added takes a new one.
@@ -90,6 +88,20 @@ pub(crate) struct EtcdSettings {
     /// cluster's authority and the server's certificate.
     pub authority: Option<String>,
     pub client: Option<KeyPair>,
+}
+
+/// A server that `add-server` has made a file for. It may have been removed since.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct AddedServer {
+    pub number: usize,
+    /// Its API.
+    pub url: String,
+    /// Certificates of which one has signed its own, as PEM.
+    pub authority: Option<String>,
+    /// Whether it is known to have joined. `add-server` cannot know, so servers add a second note.
+    #[serde(default)]
+    pub has_joined: bool,
 }
 
 impl ClusterFile {
@@ -290,4 +302,28 @@ pub(crate) fn http(authority: Option<&str>, identity: Option<&KeyPair>) -> Resul
     build().map_err(|error| {
         Kind::Invalid.because(format!("a certificate is wrong: {}", crate::Error::from(error)))
     })
+}
+
+impl Members {
+    /// Whether the server of this `file` is on the list. After a restore, another may have got its number.
+    pub fn has(&self, file: &ServerFile) -> bool {
+        let listed = self.servers.get(&file.index());
+        listed.is_some_and(|it| file.joins.is_none() || it.api == file.own_addresses().api)
+    }
+
+    /// Fails, and says why, unless the server of this `file` is on the list.
+    pub fn check_has(&self, file: &ServerFile) -> Result<()> {
+        let index = file.index();
+        match self.servers.get(&index) {
+            _ if self.has(file) => Ok(()),
+            Some(Addresses { api, .. }) => Err(Kind::Invalid.because(format!(
+                "the cluster has another {}, at {api}; make a new file with `add-server`",
+                server_name(index)
+            ))),
+            None if self.removed.contains(&index) => Err(Kind::Invalid.because(removal_of(index))),
+            None => Err(Kind::Unavailable.because(
+                "the cluster has gone on from before this server was added; start it again, and it joins",
+            )),
+        }
+    }
 }

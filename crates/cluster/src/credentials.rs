@@ -10,11 +10,10 @@ use std::path::Path;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use serde::{Deserialize, Serialize};
 
-use crate::endorsement::{Endorsement, certificates_in};
+use crate::certificates::{Endorsement, Serial, certificates_in};
 use crate::error::{Kind, Result};
 use crate::members::MAX_SERVERS;
-use crate::revocation::Serial;
-use crate::setup::rewrite;
+use crate::rewrite::rewrite;
 use crate::{ClusterFile, Hash, ServerFile};
 
 /// Starts a `token` in a server's file that is only the hash.

@@ -7,11 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::ServerFile;
 use crate::api::RequestId;
-use crate::endorsement::{Endorsement, certificates_in};
+use crate::certificates::{Endorsement, Serial, certificates_in};
 use crate::error::{Kind, Result};
-use crate::revocation::Serial;
 
 /// How many servers hold each file, unless the operator says otherwise.
 pub const DEFAULT_COPIES: usize = 3;
@@ -87,28 +85,6 @@ impl Members {
     /// Whether server `index` is on the list, or has been removed.
     pub fn knows(&self, index: usize) -> bool {
         self.servers.contains_key(&index) || self.removed.contains(&index)
-    }
-
-    /// Whether the server of this `file` is on the list. After a restore, another may have got its number.
-    pub fn has(&self, file: &ServerFile) -> bool {
-        let listed = self.servers.get(&file.index());
-        listed.is_some_and(|it| file.joins.is_none() || it.api == file.own_addresses().api)
-    }
-
-    /// Fails, and says why, unless the server of this `file` is on the list.
-    pub fn check_has(&self, file: &ServerFile) -> Result<()> {
-        let index = file.index();
-        match self.servers.get(&index) {
-            _ if self.has(file) => Ok(()),
-            Some(Addresses { api, .. }) => Err(Kind::Invalid.because(format!(
-                "the cluster has another {}, at {api}; make a new file with `add-server`",
-                server_name(index)
-            ))),
-            None if self.removed.contains(&index) => Err(Kind::Invalid.because(removal_of(index))),
-            None => Err(Kind::Unavailable.because(
-                "the cluster has gone on from before this server was added; start it again, and it joins",
-            )),
-        }
     }
 
     fn id(&self) -> RequestId {

@@ -10,16 +10,13 @@ use std::path::Path;
 use rcgen::{
     CertificateParams, CertificateRevocationListParams, Issuer, KeyIdMethod, RevokedCertParams,
 };
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
-use serde::{Deserialize, Serialize};
-use serde_with::base64::Base64;
-use serde_with::serde_as;
+use serde::Deserialize;
 use toml::Spanned;
 
 use crate::ServerFile;
+use crate::certificates::Serial;
 use crate::error::{At, Kind, Result};
-use crate::setup::rewrite;
+use crate::rewrite::rewrite;
 
 /// The certificate revocation list in a server's folder. etcd reads it for every new connection.
 pub(crate) const LIST: &str = "revoked.crl";
@@ -27,18 +24,6 @@ pub(crate) const LIST: &str = "revoked.crl";
 /// Why a new server is refused.
 pub(crate) const REVOKED: &str =
     "that is a removed server's certificate; make a new file with `add-server`";
-
-/// A certificate's serial number, which is a hash of its key.
-#[serde_as]
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Serial(#[serde_as(as = "Base64")] Vec<u8>);
-
-impl Serial {
-    pub fn of(pem: &str) -> Option<Self> {
-        let certificate = CertificateDer::from_pem_slice(pem.as_bytes()).ok()?;
-        Some(Self(webpki::EndEntityCert::try_from(&certificate).ok()?.serial().into()))
-    }
-}
 
 impl ServerFile {
     /// Returns `None` if the server has no certificate of its own.

@@ -1,8 +1,7 @@
 //! Makes a new cluster's files: its token, its certificates and its addresses.
 
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, fchown};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 
 use fabric_durable::AtomicFile;
 use rcgen::{
@@ -165,23 +164,6 @@ pub(crate) fn staged_toml(path: &Path, file: &impl Serialize) -> Result<AtomicFi
     let text = toml::to_string(file).expect("the settings are plain");
     let text = format!("# Holds secrets. See docs/cluster.md.\n{text}");
     AtomicFile::private(path).and_then(|file| file.with(text.as_bytes())).at(path)
-}
-
-/// Replaces the text of the file at `path`, whose owner and permissions stay.
-pub(crate) fn rewrite(path: &Path, edit: impl FnOnce(&str) -> Result<String>) -> Result<()> {
-    // A server has two tasks that edit its file.
-    static TURN: Mutex<()> = Mutex::new(());
-    let _turn = TURN.lock().expect("nothing panics while it is locked");
-    let real = path.canonicalize().at(path)?;
-    let text = edit(&std::fs::read_to_string(&real).at(path)?)?;
-    let write = || {
-        let (before, staged) =
-            (real.metadata()?, AtomicFile::private(&real)?.with(text.as_bytes())?);
-        fchown(staged.file(), Some(before.uid()), Some(before.gid()))?;
-        staged.file().set_permissions(before.permissions())?;
-        staged.commit()
-    };
-    write().at(path)
 }
 
 /// An authority's certificate, and one for each host. The authority's key is thrown away, so nobody

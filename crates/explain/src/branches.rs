@@ -10,8 +10,8 @@ use fabric_records::Tier;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
+use super::keys::{PortKey, Span};
 use super::pauses::Pause;
-use super::run_index::{PortKey, Span};
 use crate::run_index::Port;
 
 /// Ports that are further from the origin than this stay in the last branch of their tier.

@@ -4,7 +4,7 @@ use fabric_records::{QueueRow, Table, parallel};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
-use super::run_index::{EgressQueue, PortKey, Span};
+use super::keys::{EgressQueue, PortKey, Span};
 
 /// Each thread takes some of the switches, but reads all the rows, so more would gain little.
 const MAX_THREADS: u32 = 8;

@@ -17,10 +17,11 @@ use serde::Serialize;
 
 use super::Analysis;
 use super::branches::{Branch, branches};
+use super::keys::{PortKey, Span};
 use super::pause_trees::{PauseRoot, PauseTree};
 use super::qps::{PostedMessage, QpTraffic, Qps};
 use super::row_source::IndexedRows;
-use super::run_index::{Port, PortKey, RunIndex, Span};
+use super::run_index::{Port, RunIndex};
 use crate::branches::PausedPort;
 
 /// A flow file may have a tag for every message.

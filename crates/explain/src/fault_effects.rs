@@ -7,7 +7,8 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use super::LossCount;
-use super::run_index::{Link, RunIndex, Span};
+use super::keys::Span;
+use super::run_index::{Link, RunIndex};
 
 /// What failed during a run, and what that cost.
 #[derive(Clone, Debug, PartialEq, Serialize)]

@@ -13,7 +13,8 @@ use fabric_model::ids::{NodeId, PortId};
 use fabric_model::{Fabric, PortShortfalls, Shortfall};
 use fabric_records::{DropCause, Error, LossTotalRow};
 
-use super::run_index::{Port, RunIndex, Span};
+use super::keys::Span;
+use super::run_index::{Port, RunIndex};
 
 /// The shortfalls of every switch port of one run.
 pub(super) struct HeadroomShortfalls<'a> {

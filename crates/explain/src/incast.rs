@@ -12,7 +12,8 @@ use fabric_records::NodeName;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
-use super::run_index::{EgressQueue, RunIndex, Span};
+use super::keys::{EgressQueue, Span};
+use super::run_index::RunIndex;
 
 /// Many senders that start to send to one host at the same time: a read, or such writes or
 /// messages in a flow file. Times that end in `after_ns` are counted from `start_ns`.

@@ -12,10 +12,11 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Analysis;
 use super::incast::{ByReceiver, Incast};
+use super::keys::{EgressQueue, Span};
 use super::pause_trees::{FirstHops, PauseRoot, PauseTree};
 use super::pauses::Pause;
 use super::qps::{QpTraffic, Qps};
-use super::run_index::{EgressQueue, RunIndex, Span};
+use super::run_index::RunIndex;
 
 pub(super) struct IncastPauses {
     /// For each incast, the first moment while it was under way at which one of its own pauses was

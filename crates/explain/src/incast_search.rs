@@ -10,7 +10,8 @@ use crate::Analysis;
 use crate::incast::{ByReceiver, Incast};
 use crate::incast_pauses::IncastPauses;
 use crate::incast_share::note_minor;
-use crate::run_index::{PortKey, RunIndex};
+use crate::keys::PortKey;
+use crate::run_index::RunIndex;
 use crate::staggered_incasts::StaggeredIncasts;
 
 /// Back-offs, each as the position of its incast, its sender and its time. The time is zero if the

@@ -9,8 +9,9 @@ use fabric_records::Error;
 use super::Analysis;
 use super::incast::{ByReceiver, Incast};
 use super::incast_pauses::IncastPauses;
+use super::keys::Span;
 use super::row_source::IndexedRows;
-use super::run_index::{RunIndex, Span};
+use super::run_index::RunIndex;
 
 /// An incast shares the responsibility of those that are at most this many times as large.
 const MAX_SIZE_RATIO: u64 = 2;

@@ -20,6 +20,7 @@ mod incast_pauses;
 mod incast_search;
 mod incast_share;
 mod inquiry;
+mod keys;
 mod loss_count;
 mod message_trace;
 mod pause_reasons;

@@ -7,7 +7,7 @@ use fabric_model::record::Trims;
 use fabric_records::{Coverage, LossTotalRow};
 use serde::{Serialize, Serializer};
 
-use super::run_index::Span;
+use super::keys::Span;
 
 /// A number of dropped or trimmed packets. It is serialised as null if it is only a lower bound.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -9,11 +9,12 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
+use super::keys::{EgressQueue, PortKey, Span};
 use super::pause_trees::{PauseRoot, PauseTree};
 use super::qps::{QpTraffic, span_of};
 use super::reordering::{Reordering, find_reordering};
 use super::row_source::IndexedRows;
-use super::run_index::{EgressQueue, Port, PortKey, Span};
+use super::run_index::Port;
 use super::shortest_paths::ports_between;
 use super::{Analysis, LossCount};
 

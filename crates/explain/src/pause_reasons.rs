@@ -12,10 +12,11 @@ use std::ops::Range;
 use fabric_records::{Error, ExternalVec, PathRow, PortRow, Summary, Tier};
 use rayon::prelude::*;
 
+use super::keys::{EgressQueue, PortKey, Span};
 use super::pauses::{Pause, PauseId, queue_of, word_of};
 use super::recorded_paths::LOOKBACK_NS;
 use super::row_source::{IndexedRows, RowSource};
-use super::run_index::{EgressQueue, PortKey, RunIndex, Span};
+use super::run_index::RunIndex;
 use super::xoffs::Xoffs;
 
 /// A queue only passes pauses on if it was paused for one part in this many of the time that it

@@ -7,10 +7,11 @@ use std::num::NonZeroU16;
 use fabric_records::{Error, ExternalVec};
 use rustc_hash::FxHashMap;
 
+use super::keys::{EgressQueue, Span};
 use super::pause_reasons::{PauseReason, PauseReasons, halfway_ns, lead_up};
 use super::pauses::{Pause, PauseId};
 use super::row_source::RowSource;
-use super::run_index::{EgressQueue, RunIndex, Span};
+use super::run_index::RunIndex;
 
 /// An origin that causes no pause for this long has ended its episode.
 const MAX_GAP_NS: u64 = 1_000_000;

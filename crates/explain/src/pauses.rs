@@ -5,7 +5,7 @@ use std::ops::Range;
 use fabric_records::{Error, ExternalVec, PauseRow, Records, Sorted};
 use rustc_hash::FxHashMap;
 
-use super::run_index::{EgressQueue, Span};
+use super::keys::{EgressQueue, Span};
 
 /// Several arrays have an item for each pause, so each may take one part in so many of what a table may.
 const MEMORY_DIVISOR: usize = 4;

@@ -8,8 +8,8 @@ use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
+use super::keys::{EgressQueue, PortKey, Span};
 use super::recorded_paths::{LOOKBACK_NS, PathRows};
-use super::run_index::{EgressQueue, PortKey, Span};
 
 /// The messages of one queue pair (QP), and their path.
 pub(super) struct QpTraffic<'a> {

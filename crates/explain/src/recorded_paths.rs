@@ -6,7 +6,7 @@ use fabric_records::{PathRow, Table};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
-use super::run_index::{EgressQueue, PortKey, Span};
+use super::keys::{EgressQueue, PortKey, Span};
 
 /// No row covers more time than this.
 const MAX_ROW_NS: u64 = PathUse::MAX_SPAN.as_nanos();

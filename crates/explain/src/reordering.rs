@@ -15,7 +15,8 @@ use itertools::Itertools;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
-use super::run_index::{RunIndex, Span};
+use super::keys::Span;
+use super::run_index::RunIndex;
 use super::{qps, recorded_paths};
 
 /// The RTO runs from the last ACK and not from the last packet, so a silence that ends with a

@@ -15,10 +15,11 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Analysis;
 use super::depths::Depths;
+use super::keys::Span;
 use super::pause_trees::PauseTrees;
 use super::qps::{self, Disruptions, PostedMessage, Qps};
 use super::recorded_paths::{self, LOOKBACK_NS};
-use super::run_index::{RunIndex, Span};
+use super::run_index::RunIndex;
 
 /// Each group takes several megabytes while it is read.
 const GROUPS_AT_ONCE: usize = 4;

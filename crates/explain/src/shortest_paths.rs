@@ -6,7 +6,8 @@ use fabric_model::ids::NodeId;
 use fabric_records::Tier;
 use rustc_hash::FxHashMap;
 
-use super::run_index::{PortKey, RunIndex};
+use super::keys::PortKey;
+use super::run_index::RunIndex;
 
 /// Every port on a shortest path from `src` to `dst` while no link has failed, in order of number.
 pub(super) fn ports_between(run_index: &RunIndex, src: u32, dst: u32) -> Vec<PortKey> {

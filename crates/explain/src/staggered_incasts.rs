@@ -12,7 +12,7 @@ use fabric_records::{Error, MessageRow, Records};
 use itertools::Itertools;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::run_index::Span;
+use super::keys::Span;
 
 /// About one round trip. Senders that start within it have had no feedback about each other.
 const WINDOW_NS: u64 = 10_000;

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Blob, RequestId};
 use crate::Hash;
+use crate::certificates::Serial;
 use crate::members::{Change, Members};
-use crate::revocation::Serial;
 
 /// Asks a server to hold an intact, fsynced copy of each of these files.
 #[derive(Serialize, Deserialize)]

@@ -28,10 +28,10 @@ pub(crate) use standing::{Boot, Memory, Standing, majority, names};
 use crate::Hash;
 use crate::api::RequestId;
 use crate::catalog::{Catalog, Name, Record, Sealed};
+use crate::certificates::Serial;
 use crate::error::{Kind, Result};
 use crate::machine;
 use crate::members::server_name;
-use crate::revocation::Serial;
 
 /// A server that has not answered for this long counts as away.
 const SILENCE: Duration = Duration::from_secs(5);

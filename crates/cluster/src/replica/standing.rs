@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::api::RequestId;
+use crate::certificates::Serial;
 use crate::first_start::ALL_EMPTY;
 use crate::members::server_name;
-use crate::revocation::Serial;
 
 /// What the operator says of a server's disk. It holds for one start.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

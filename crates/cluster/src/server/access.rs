@@ -17,10 +17,11 @@ use super::{Server, lock};
 use crate::api::{
     Call, ChangeMembers, FILES, GetPeerStatus, HEALTH, HandCertificates, ShareMembers,
 };
+use crate::certificates::Serial;
 use crate::credentials::{HandOverKey, Proof, Signer};
 use crate::error::{Kind, Result};
 use crate::members::Change;
-use crate::revocation::{REVOKED, Serial};
+use crate::revocation::REVOKED;
 use crate::{Hash, ServerFile, endorsement};
 
 /// Each server has two proofs for each of its starts, but whoever has a key can make any number.

@@ -13,11 +13,12 @@ use super::founding::{Founding, Step};
 use super::membership::ServerList;
 use super::{Server, etcd_process, lock};
 use crate::api::{GetPeerStatus, MemberState, PeerStatus};
+use crate::certificates::Serial;
 use crate::error::{At, Result};
 use crate::etcd::{Etcd, Op, Range};
 use crate::ledger::{Ledger, keys};
 use crate::members::{Members, server_name};
-use crate::revocation::{self, Serial};
+use crate::revocation;
 
 const QUORUM_DEADLINE: Duration = Duration::from_secs(2);
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);

@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 
 use yaml_rust2::parser::{Event, Parser};
 
-use super::expansion::is_computed;
-use super::shell::{Word, is_of_name};
+use super::shell::{Word, is_computed, is_of_name};
 
 /// Each is sought in the file's text, so a hostile file with more could take very long.
 const MAX_VARIABLES: usize = 1000;

@@ -7,7 +7,7 @@ use std::ops::Range;
 use super::env_lists;
 use super::input::Source;
 use super::notes::{Notes, first_of};
-use super::shell::{self, Word, is_of_name, unquoted};
+use super::shell::{self, Word, is_computed, is_of_name, unquoted};
 use super::shell_text::{self, Part};
 
 /// The words that may stand beside assignments which last beyond their command.
@@ -100,11 +100,6 @@ fn changes<'a>(script: &'a str, commands: &[Vec<Word<'a>>]) -> Vec<(&'a str, Cha
     let words = script.split(|it| !is_of_name(it));
     let names = words.filter(|word| word.starts_with(|it: char| !it.is_ascii_digit()));
     names.filter_map(|name| Some((name, change_at(name)?))).collect()
-}
-
-/// Returns whether a shell would replace some of `text` by a variable's value or a command's output.
-pub(super) fn is_computed(text: &str) -> bool {
-    text.contains(['$', '`'])
 }
 
 /// Returns whether a `value` that is a slice of `script` is the default of this `variable` there.

@@ -8,11 +8,11 @@ use fabric_model::units::{Bytes, Duration, ParseError};
 
 use super::draft::Draft;
 use super::env_lists;
-use super::expansion::{Expansions, is_computed, is_default};
+use super::expansion::{Expansions, is_default};
 use super::input::{Error, Source};
 use super::nccl_numbers::{CHANNEL_LIMITS, COUNTS, FLAGS, Number, SIZES, range_of};
 use super::notes::{Notes, first_of};
-use super::shell::{self, Changes, Word, is_of_name, unquoted};
+use super::shell::{self, Changes, Word, is_computed, is_of_name, unquoted};
 
 /// What may come directly before a variable's name in a word: an option, the prefix with which Apptainer or
 /// Singularity hands a variable to a container, or the line break of a `printf`.

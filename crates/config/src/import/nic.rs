@@ -10,10 +10,10 @@ use fabric_scenario::FIXED_PARAMETERS;
 use itertools::Itertools;
 
 use super::draft::Draft;
-use super::expansion::{Expansions, is_computed};
+use super::expansion::Expansions;
 use super::input::{Error, Source, lines_of};
 use super::notes::{Notes, counted, first_of};
-use super::shell::{self, Changes, Word, unquoted};
+use super::shell::{self, Changes, Word, is_computed, unquoted};
 use super::shell_text::Part;
 use super::tally::Tally;
 use crate::{classes, nvidia};

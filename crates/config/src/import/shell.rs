@@ -276,3 +276,8 @@ pub(super) fn arguments<'c, 'a>(
     };
     Some(&command[command.iter().position(is_program)? + 1..])
 }
+
+/// Returns whether a shell would replace some of `text` by a variable's value or a command's output.
+pub(super) fn is_computed(text: &str) -> bool {
+    text.contains(['$', '`'])
+}

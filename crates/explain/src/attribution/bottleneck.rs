@@ -17,7 +17,8 @@ use super::pause_origins::{of_transfer, slow_receiver};
 use super::transfer::Transfer;
 use super::usage::Usage;
 use crate::Cause;
-use crate::run_index::{Port, PortKey};
+use crate::keys::PortKey;
+use crate::run_index::Port;
 
 /// Of a cut with more links than this, only this many are examined for pauses.
 const MAX_LINKS_EXAMINED: usize = 8;

@@ -16,8 +16,9 @@ use super::pause_origins::{RootKind, paused_by, slow_receiver};
 use super::usage::{self, Query, Usage};
 use super::{Context, Miss};
 use crate::Cause;
+use crate::keys::{PortKey, Span};
 use crate::pause_trees::{PauseRoot, PauseTree};
-use crate::run_index::{Port, PortKey, Span};
+use crate::run_index::Port;
 
 /// The most episodes of pauses, queues or drops that are examined.
 const MAX_EXAMINED: usize = 32;

@@ -14,10 +14,11 @@ use super::cuts::{Cut, Cuts};
 use super::outages::{CutOffs, Outages, describe, span_of};
 use crate::Analysis;
 use crate::headroom::HeadroomShortfalls;
+use crate::keys::{PortKey, Span};
 use crate::pause_trees::PauseTrees;
 use crate::pauses::Pause;
 use crate::row_source::RowSource;
-use crate::run_index::{PortKey, RunIndex, Span};
+use crate::run_index::RunIndex;
 
 pub(super) struct Context<'a> {
     pub run_index: &'a RunIndex<'a>,

@@ -23,8 +23,8 @@ use super::intervals::{IntervalKind, MeasuredInterval};
 use super::outages::describe;
 use super::transfer::{Transfer, main_path};
 use crate::Cause;
+use crate::keys::Span;
 use crate::qps::{QpTraffic, Qps};
-use crate::run_index::Span;
 
 /// The records round times to whole nanoseconds, so two that differ by this much are the same.
 const ROUNDING_NS: u64 = 2;

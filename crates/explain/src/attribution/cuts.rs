@@ -19,7 +19,7 @@ use fabric_model::topology::{ScaleUp, Tier, Topology};
 use fabric_records::MessageRow;
 use smallvec::SmallVec;
 
-use crate::run_index::PortKey;
+use crate::keys::PortKey;
 
 /// Hosts, leaves and pods.
 const LEVELS: usize = 3;

@@ -9,7 +9,8 @@ use super::outages::{describe, span_of};
 use crate::LossCount;
 use crate::Reordering;
 use crate::headroom::HeadroomShortfall;
-use crate::run_index::{RunIndex, Span};
+use crate::keys::Span;
+use crate::run_index::RunIndex;
 
 /// For how much of `span` at least one of the `hosts` was crashed, frozen or isolated, and the fault
 /// that did most of that. Such a host takes no part in a collective, even inside its scale-up domain.

@@ -20,7 +20,7 @@ use super::outages::describe;
 use super::planned_bounds::busiest_stream;
 use super::{Breakdown, Context, Miss, bounds, of_operations, time_of, time_shares};
 use crate::Cause;
-use crate::run_index::Span;
+use crate::keys::Span;
 
 /// The most collectives and sends whose messages are followed.
 const MAX_STEPS: usize = 12;

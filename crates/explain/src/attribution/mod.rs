@@ -39,8 +39,8 @@ use fabric_measure::{Figure, JobIterations, Metric, Metrics, Provenances, Requir
 use fabric_records::{Error, LoadKind};
 
 use super::Analysis;
+use super::keys::{EgressQueue, Span};
 use super::reordering::find_reordering;
-use super::run_index::{EgressQueue, Span};
 use crate::inquiry::{Inquiry, at_queue_limit, judged_figure};
 use crate::waits::Waits;
 use crate::{Bound, Cause};

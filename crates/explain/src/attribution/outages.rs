@@ -4,7 +4,8 @@ use fabric_measure::phrases::fault_sentence;
 use fabric_records::{FaultKind, FaultRow, Incident};
 use rustc_hash::FxHashMap;
 
-use crate::run_index::{PortKey, RunIndex, Span};
+use crate::keys::{PortKey, Span};
+use crate::run_index::RunIndex;
 
 /// The faults that stop each port from sending, each with the time for which it does.
 pub(super) struct Outages<'a>(FxHashMap<PortKey, Vec<(Span, &'a FaultRow)>>);

@@ -11,8 +11,9 @@ use super::failures::latest_fault;
 use super::outages::describe;
 use super::transfer::Transfer;
 use crate::Cause;
+use crate::keys::{EgressQueue, PortKey, Span};
 use crate::pause_trees::{PauseRoot, PauseTree};
-use crate::run_index::{EgressQueue, Port, PortKey, Span};
+use crate::run_index::Port;
 
 /// What an episode of pauses began with.
 pub(super) enum RootKind {

@@ -9,8 +9,8 @@ use smallvec::SmallVec;
 
 use super::Context;
 use super::failures::LossQuery;
+use crate::keys::{PortKey, Span};
 use crate::qps::QpTraffic;
-use crate::run_index::{PortKey, Span};
 
 /// The time for which one message was on a critical path.
 #[derive(Clone)]

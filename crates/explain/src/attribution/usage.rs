@@ -15,8 +15,8 @@ use smallvec::SmallVec;
 
 use super::Context;
 use super::context::Resource;
+use crate::keys::{PortKey, Span};
 use crate::qps::QpTraffic;
-use crate::run_index::{PortKey, Span};
 
 /// Each task has sums of its own, so their number is limited.
 const MAX_TASKS: usize = 64;

@@ -7,8 +7,6 @@ use fabric_verdict::{
     shortfall,
 };
 
-use super::sweep_page::Words;
-
 /// The runs of a sweep or a search.
 #[derive(Clone, Debug, Default)]
 pub struct Sweep {
@@ -125,13 +123,5 @@ impl Sweep {
                 fabric_measure::phrases::counted(self.runs.len() as u64, "run")
             )
         })
-    }
-}
-
-impl<'a> FromIterator<&'a str> for Words<'a> {
-    fn from_iter<I: IntoIterator<Item = &'a str>>(all: I) -> Self {
-        let mut words = Self::default();
-        all.into_iter().for_each(|word| _ = words.place(word));
-        words
     }
 }

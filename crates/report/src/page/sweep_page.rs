@@ -315,3 +315,11 @@ impl Sweep {
         }
     }
 }
+
+impl<'a> FromIterator<&'a str> for Words<'a> {
+    fn from_iter<I: IntoIterator<Item = &'a str>>(all: I) -> Self {
+        let mut words = Self::default();
+        all.into_iter().for_each(|word| _ = words.place(word));
+        words
+    }
+}

@@ -1,15 +1,15 @@
 //! All that a search may change for one scheme.
 
-use fabric_scenario::Scenario;
+use fabric_scenario::{Chip, Scenario};
 use rayon::prelude::*;
 
 use super::baseline::Baseline;
 use super::change::Remedy;
 use super::key_path::KeyPath;
+use super::known_costs::KnownCosts;
 use super::offers::{self, title_of};
 use super::pins::Pins;
-use super::prices::KnownCosts;
-use super::space::load_all;
+use super::space::{PMAX, load_all};
 use super::{Change, Class, KeyClass, listed, same_load, special_hardware};
 use crate::{Axis, Error, Overrides, Planner, Values};
 
@@ -376,4 +376,17 @@ fn labels_in(axis: &Axis) -> Vec<String> {
         }
         unique
     })
+}
+
+impl Catalogue {
+    /// Returns the change to the nearest Pmax that the chips have, if a tuning is free to choose one and
+    /// they lack the one that all speeds share.
+    pub(crate) fn pmax_of_chips(&self) -> Option<Change> {
+        let fabric = &self.baseline.experiment.fabric;
+        let (first, others) = fabric.ecn.by_rate().split_first()?;
+        let nearest = Chip::limiting_pmax(fabric).nearest_marking(first.pmax)?;
+        let is_searched = self.axes().iter().any(|axis| axis.key == PMAX);
+        (is_searched && nearest != first.pmax && others.iter().all(|it| it.pmax == first.pmax))
+            .then(|| self.on_axis(PMAX, &format!("{nearest:?}")))
+    }
 }

@@ -18,6 +18,7 @@ mod differences;
 mod ecn_limits;
 mod impossible;
 mod key_path;
+mod known_costs;
 mod listed;
 mod offers;
 mod pins;

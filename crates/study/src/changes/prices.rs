@@ -1,22 +1,10 @@
 //! Prices hardware by what it adds to the cost of the parts in `[prices]`.
 
-use std::collections::{BTreeSet, HashMap};
-use std::sync::{Arc, Mutex};
-
 use fabric_scenario::PriceKey;
 
+use super::known_costs::CostOfParts;
 use super::{Catalogue, Change, Class};
-use crate::{Error, Overrides};
-
-/// The cost of the parts under each list of overrides that has been asked about, since loading a scenario is slow.
-pub(super) type KnownCosts = Arc<Mutex<HashMap<Overrides, Option<CostOfParts>>>>;
-
-/// What a fabric costs, and what that leaves out.
-#[derive(Debug, Clone)]
-pub(super) struct CostOfParts {
-    amount: f64,
-    omissions: BTreeSet<PriceKey>,
-}
+use crate::Error;
 
 impl Catalogue {
     /// Gives hardware that has no price of its own what it adds to the cost of the parts if it is bought alone.

@@ -8,7 +8,6 @@ use fabric_model::units::{Bytes, Rate};
 use fabric_scenario::{Chip, Scenario, canonical_key};
 
 use super::key_path::KeyPath;
-use super::{Catalogue, Change};
 use crate::values::Values;
 use crate::{Axis, Error, Overrides, Planner};
 
@@ -20,7 +19,7 @@ const PMAX_VALUES: [f64; 7] = [0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0];
 const MAX_SHARE_OF_QUEUE_LIMIT: f64 = 0.9;
 /// On the slowest links this keeps the ends of a range at least a byte apart.
 const MIN_RANGE_FACTOR: f64 = 1e-4;
-const PMAX: &str = "set.switch.ecn.pmax";
+pub(super) const PMAX: &str = "set.switch.ecn.pmax";
 const BY_RATE: &str = "set.switch.ecn.by_rate.";
 
 /// Axes whose keys are relative to a scheme's table, `[scheme.<label>]`.
@@ -75,19 +74,6 @@ impl Space {
             };
             alone(0.5).or_else(|_| alone(0.0)).or_else(|_| alone(1.0))
         })
-    }
-}
-
-impl Catalogue {
-    /// Returns the change to the nearest Pmax that the chips have, if a tuning is free to choose one and
-    /// they lack the one that all speeds share.
-    pub(crate) fn pmax_of_chips(&self) -> Option<Change> {
-        let fabric = &self.baseline.experiment.fabric;
-        let (first, others) = fabric.ecn.by_rate().split_first()?;
-        let nearest = Chip::limiting_pmax(fabric).nearest_marking(first.pmax)?;
-        let is_searched = self.axes().iter().any(|axis| axis.key == PMAX);
-        (is_searched && nearest != first.pmax && others.iter().all(|it| it.pmax == first.pmax))
-            .then(|| self.on_axis(PMAX, &format!("{nearest:?}")))
     }
 }
 

@@ -5,8 +5,8 @@ use fabric_measure::Counters;
 use fabric_measure::phrases::counted;
 use fabric_records::{Records, Run};
 use serde::Serialize;
+use std::collections::BTreeMap;
 
-use super::logs::Logs;
 use crate::Error;
 
 /// The counters that are compared. A `*` stands for every priority.
@@ -47,23 +47,26 @@ fn pattern_of(name: &str) -> String {
     name.replace(|it: char| it.is_ascii_digit(), "*")
 }
 
+/// The values that were read for each counter's name.
+pub(super) type Readings = BTreeMap<String, Vec<f64>>;
+
 /// Returns a note if some counter was read on more or fewer NICs than the bytes by which it is divided.
-pub(super) fn note_on_readings(logs: &Logs) -> Option<String> {
-    let (bytes, of_bytes) = logs.counters.iter().find(|it| pattern_of(it.0) == RECEIVED)?;
-    let (name, readings) = logs.counters.iter().find(|it| it.1.len() != of_bytes.len())?;
+pub(super) fn note_on_readings(readings: &Readings) -> Option<String> {
+    let (bytes, of_bytes) = readings.iter().find(|it| pattern_of(it.0) == RECEIVED)?;
+    let (name, own) = readings.iter().find(|it| it.1.len() != of_bytes.len())?;
     Some(format!(
         "The files have {} of `{name}` but {} of `{bytes}`. Give all counters for the same NICs.",
-        counted(readings.len() as u64, "reading"),
+        counted(own.len() as u64, "reading"),
         of_bytes.len()
     ))
 }
 
 /// Returns nothing if either side has received no bytes.
-pub(super) fn compare(logs: &Logs, run: &Run) -> Result<Vec<CounterComparison>, Error> {
+pub(super) fn compare(readings: &Readings, run: &Run) -> Result<Vec<CounterComparison>, Error> {
     let totals = Counters::of(&Records::read(run)?)?.totals().into_values();
     let simulated = Vec::from_iter(totals.map(|it| (it.name, it.total as f64)));
     let measured =
-        Vec::from_iter(logs.counters.iter().map(|(name, all)| (name.clone(), all.iter().sum())));
+        Vec::from_iter(readings.iter().map(|(name, all)| (name.clone(), all.iter().sum())));
     let sum = |counters: &[(String, f64)], name: &str| {
         let named = counters.iter().filter(|it| pattern_of(&it.0) == name);
         named.map(|it| it.1).reduce(|a, b| a + b)

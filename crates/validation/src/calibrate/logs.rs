@@ -17,7 +17,7 @@ const MAX_SIZES: usize = 100_000;
 pub(super) struct Logs {
     pub tests: Vec<Test>,
     /// Every reading of each counter.
-    pub counters: BTreeMap<String, Vec<f64>>,
+    pub counters: counters::Readings,
     /// The path MTUs that perftest reported.
     pub mtus: BTreeSet<u64>,
     /// Whether NCCL reported any variable of its environment.

@@ -140,11 +140,11 @@ fn fit_and_compare(scenario: &Scenario, files: &[PathBuf]) -> Result<Calibration
             .max_by_key(|it| it.bytes)
         {
             let run = rack.run(it.test, it.bytes, &found.settings)?;
-            found.counters = counters::compare(&logs, &run)?;
+            found.counters = counters::compare(&logs.counters, &run)?;
         }
         let note = "No counters were compared. That needs `rx_prio*_bytes` above 0, and a test across the network.";
         found.notes.extend(found.counters.is_empty().then(|| note.to_owned()));
-        found.notes.extend(counters::note_on_readings(&logs));
+        found.notes.extend(counters::note_on_readings(&logs.counters));
     }
     let note = "A log shows variables of NCCL, which were not applied. Give the scenario the same; `config import` \
                 reads them from the log.";

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use fabric_study::MeasuredRun;
 use jiff::Timestamp;
 
-use super::index::{IndexedRun, run_folder};
+use super::indexed_run::{IndexedRun, run_folder};
 use crate::highlights::Highlights;
 
 /// Measuring a run with more messages takes too much memory to do unasked. Its own page does it.

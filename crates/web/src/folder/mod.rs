@@ -1,6 +1,7 @@
 //! The runs below a folder. An id is only ever looked up in the index, never joined to a path.
 
 mod index;
+mod indexed_run;
 mod measurer;
 mod reports;
 mod varied;
@@ -24,7 +25,8 @@ use crate::source::{
     Error, Headline, PAGE, Page, PickedRun, Query, Result, RunDetails, RunEntry, Source,
     StateCounts, SweepEntry, report_on,
 };
-use index::{Index, IndexedRun, REPORT, changed, run_folder};
+use index::{Index, REPORT};
+use indexed_run::{IndexedRun, changed, run_folder};
 use measurer::Measurer;
 use verdict::{StoredVerdict, prefix_of};
 

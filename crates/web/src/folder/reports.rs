@@ -9,7 +9,7 @@ use fabric_records::read_plain;
 use fabric_study::{Key, reports};
 use jiff::Timestamp;
 
-use super::index::changed;
+use super::indexed_run::changed;
 
 pub struct StoredReports {
     written: Vec<Option<Timestamp>>,

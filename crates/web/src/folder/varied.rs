@@ -11,7 +11,7 @@ use fabric_records::read_plain;
 use jiff::Timestamp;
 use toml::{Table, Value};
 
-use super::index::{IndexedRun, IndexedSweep, run_folder};
+use super::indexed_run::{IndexedRun, run_folder};
 
 /// These say which run of a comparison a scenario is that of.
 const OF_ONE_RUN: [&str; 3] = ["seed", "seeds", "schemes"];
@@ -77,13 +77,13 @@ fn flatten(key: String, value: Value, values: &mut Values) {
     }
 }
 
-/// Fills in what each of the `sweeps` varied. Each scheme has defaults of its own, so only scenarios of one scheme
+/// Says what each of the `sweeps`, given by its name and its inputs, varied. Each scheme has defaults of its own, so only scenarios of one scheme
 /// are set against each other.
-pub fn describe(sweeps: &mut BTreeMap<String, IndexedSweep>) {
+pub fn describe(sweeps: &[(&str, &Inputs)]) -> Vec<String> {
     let mut namesakes = BTreeMap::<_, Vec<&Values>>::new();
-    for sweep in sweeps.values() {
-        for (scheme, values) in &sweep.inputs.by_scheme {
-            namesakes.entry((&sweep.entry.name, scheme)).or_default().push(values);
+    for &(name, inputs) in sweeps {
+        for (scheme, values) in &inputs.by_scheme {
+            namesakes.entry((name, scheme)).or_default().push(values);
         }
     }
     // A value that most namesakes have tells none of them apart.
@@ -95,13 +95,13 @@ pub fn describe(sweeps: &mut BTreeMap<String, IndexedSweep>) {
         counts.retain(|_, count| 2 * *count > all.len());
         (name, BTreeSet::from_iter(counts.into_keys()))
     }));
-    let words = |IndexedSweep { entry, inputs, .. }: &IndexedSweep| {
+    let words = |&(name, inputs): &(&str, &Inputs)| {
         // All values are usual for a scheme that no namesake has, so only the schemes with the most namesakes count.
-        let count = |scheme| namesakes[&(&entry.name, scheme)].len();
+        let count = |scheme| namesakes[&(name, scheme)].len();
         let most = inputs.by_scheme.keys().map(count).max();
         let compared = inputs.by_scheme.iter().filter(|(scheme, _)| Some(count(*scheme)) == most);
         let own = compared.flat_map(|(scheme, values)| {
-            let usual = &usual[&(&entry.name, scheme)];
+            let usual = &usual[&(name, scheme)];
             values
                 .iter()
                 .filter(|it| !usual.contains(it))
@@ -114,8 +114,5 @@ pub fn describe(sweeps: &mut BTreeMap<String, IndexedSweep>) {
         ];
         Vec::from_iter(parts.into_iter().flatten()).join(", with ")
     };
-    let all = Vec::from_iter(sweeps.values().map(words));
-    for (sweep, varied) in sweeps.values_mut().zip(all) {
-        sweep.entry.varied = varied;
-    }
+    sweeps.iter().map(words).collect()
 }

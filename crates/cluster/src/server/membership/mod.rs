@@ -26,13 +26,13 @@ use tokio::time::{sleep, timeout};
 
 use super::access::CheckedProofs;
 use super::{Server, lock};
-use crate::added::AddedServer;
 use crate::api::{Call, ShareMembers};
+use crate::certificates::Serial;
+use crate::config::AddedServer;
 use crate::error::{Kind, Result};
 use crate::members::{Members, removal_of};
 use crate::process::run_blocking;
 use crate::replica::majority;
-use crate::revocation::Serial;
 use crate::server_client::ServerClient;
 use crate::{ClusterFile, ServerFile, endorsement};
 pub(super) use departure::{MergeRecords, OfferFiles, OfferRecords};

@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::SHARE_EVERY;
+use crate::certificates::Serial;
 use crate::error::Result;
 use crate::members::{Members, server_name};
 use crate::process::run_blocking;
 use crate::replica::majority;
-use crate::revocation::{self, Serial};
+use crate::revocation;
 use crate::server::Server;
 use crate::{ServerFile, added};
 

@@ -14,7 +14,7 @@ use crate::Cause;
 use crate::attribution::failures::stoppage;
 use crate::attribution::outages::span_of;
 use crate::attribution::transfer::Transfer;
-use crate::run_index::Span;
+use crate::keys::Span;
 
 /// The messages that `host` sent and that were under way during `span`.
 fn sent_by<'a>(

@@ -9,7 +9,7 @@ use fabric_records::MessageRow;
 
 use super::{ByHost, Cursor, PathWalk};
 use crate::Cause;
-use crate::run_index::Span;
+use crate::keys::Span;
 
 impl PathWalk<'_> {
     /// Accounts for the delay before a collective's `message`, and returns its length. It is zero

@@ -4,7 +4,7 @@ use fabric_model::units::{Bytes, Duration};
 use fabric_model::workload::Operation;
 use fabric_model::workload::job::{OpKind, Program, Programs, Slot};
 
-use super::parallelism::{CONTEXT, EXPERT, EXPERT_LOCAL, PIPELINE, TENSOR};
+use super::slots::{CONTEXT, EXPERT, EXPERT_LOCAL, PIPELINE, TENSOR};
 
 /// A program, as far as it has been built.
 pub(super) struct ProgramBuilder<'a> {

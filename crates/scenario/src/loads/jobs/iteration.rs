@@ -8,10 +8,11 @@ use fabric_model::workload::job::{OpKind, PointToPoint, Programs, Slot};
 
 use super::builder::{ProgramBuilder, whole};
 use super::model::{ATTENTION_SHARE, Compute, ComputeTimes, Shape, VALUE_BYTES};
-use super::parallelism::{CONTEXT, DATA, EXPERT_DATA, PIPELINE, Parallelism, Sharding, TENSOR};
+use super::parallelism::{Parallelism, Sharding};
 use super::routing::Exchange::{self, Combine, Dispatch};
 use super::routing::{Place, Routes};
 use super::schedule::{self, Pass, Turn};
+use super::slots::{CONTEXT, DATA, EXPERT_DATA, PIPELINE, TENSOR};
 
 /// The most passes through a layer that the stages may have together, each of which takes up to 16
 /// operations, and the most buckets.

@@ -7,6 +7,7 @@ mod model;
 mod parallelism;
 mod routing;
 mod schedule;
+mod slots;
 
 use fabric_model::ids::{NodeId, Priority};
 use fabric_model::invalid::{Invalid, require};

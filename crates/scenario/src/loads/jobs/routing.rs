@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::builder::{ProgramBuilder, whole};
 use super::model::{Shape, VALUE_BYTES};
-use super::parallelism::{EXPERT, EXPERT_LOCAL};
+use super::slots::{EXPERT, EXPERT_LOCAL};
 
 /// An FP8 value takes a byte, and each 128 of them share a scale of four bytes.
 const FP8_VALUE_BYTES: f64 = 1.0 + 4.0 / 128.0;
