@@ -165,7 +165,7 @@ fn sweeps(
         let inputs = Inputs::read(&runs, before.map(|it| &it.inputs));
         (id, IndexedSweep { entry, dir, verdict, reports, inputs, objection, is_of_other_build })
     };
-    let mut sweeps = members.into_iter().map(indexed).collect();
+    let mut sweeps: BTreeMap<_, _> = members.into_iter().map(indexed).collect();
     let given = Vec::from_iter(sweeps.values().map(|it| (it.entry.name.as_str(), &*it.inputs)));
     let all = describe(&given);
     for (sweep, varied) in sweeps.values_mut().zip(all) {
