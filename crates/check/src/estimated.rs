@@ -17,11 +17,13 @@ pub(crate) fn report(run: &Run, status: Finding) -> CheckReport {
 
 fn in_windows(promise: Promise, sampling: &Sampling) -> Finding {
     let mut finding = Finding::new(promise);
-    finding.evidence = format!(
-        "judged only in the {} windows that had packets, with {:.1}% of the traffic",
-        sampling.windows.len(),
-        100.0 * sampling.coverage
-    );
+    let (count, percent) = (sampling.windows.len(), 100.0 * sampling.coverage);
+    finding.evidence = match sampling.seams.is_empty() {
+        true => format!(
+            "judged only in the {count} windows that had packets, with {percent:.1}% of the traffic"
+        ),
+        false => format!("judged on all the traffic, in {count} spans of packets that overlap"),
+    };
     let broken = sampling.broken_promises.iter().filter(|(number, _)| *number == promise as u8);
     for way in broken.flat_map(|(_, ways)| ways) {
         finding.add_violation("violations in windows", || way.clone());

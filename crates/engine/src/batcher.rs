@@ -145,6 +145,14 @@ impl<'a> RecordBatcher<'a> {
         }
         let is_late = self.pending_records > 0 && self.last_batch.elapsed() >= MAX_WAIT;
         if is_late || self.pending_records >= RECORDS_PER_THREAD * self.threads() {
+            self.write_pending()?;
+        }
+        Ok(())
+    }
+
+    /// Ends the batch, so that later records are not sorted into it.
+    pub fn write_pending(&mut self) -> Result<(), Error> {
+        if self.pending_records > 0 {
             let batch = self.take_batch()?;
             match &self.background {
                 Some(background) => _ = background.batches.send(batch),

@@ -114,7 +114,7 @@ pub use processes::{is_left_by_subprocesses, run_subprocesses_as_threads, serve_
 pub use recorder::initial_summary;
 pub use replay::replay;
 pub use spare_cores::{CoreShare, SpareCores, speedup};
-pub use window::{WindowEnd, WindowEvent, run_window};
+pub use window::{OpenWindow, WindowEnd, WindowEvent, run_window};
 
 use recorder::Recorder;
 
@@ -154,8 +154,36 @@ pub fn write_records(
 ) -> Result<(), Error> {
     let mut recorder = Recorder::new(experiment, &output.writer, output.summary)?.with_all_rows();
     recorder.write(&Recorder::sort(&[vec![records]]), &mut |_, _| {})?;
+    let summary = conclude_records(recorder)?;
+    Ok(output.writer.finish(&summary)?)
+}
+
+/// Does as [`write_records`] with the successive epochs of records that `simulate` passes to its argument. They are not
+/// held in memory, and are condensed if those of a whole run would be.
+pub fn write_batches<T, E: From<Error>>(
+    experiment: &Experiment,
+    output: RunOutput,
+    simulate: impl FnOnce(&mut dyn FnMut(Vec<Record>)) -> Result<T, E>,
+) -> Result<T, E> {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().map_err(Error::no_thread)?;
+    let recorder =
+        Recorder::new(experiment, &output.writer, output.summary).map_err(Error::from)?;
+    let (mut batcher, mut written) = (batcher::RecordBatcher::new(recorder, None, &pool), Ok(()));
+    let result = simulate(&mut |records| {
+        if written.is_ok() {
+            written = batcher.add(vec![records]);
+        }
+    })?;
+    written.and_then(|()| batcher.flush())?;
+    let recorder = batcher.take_recorder()?;
+    drop(batcher);
+    let summary = pool.install(|| conclude_records(recorder))?;
+    pool.install(|| output.writer.finish(&summary)).map_err(Error::from)?;
+    Ok(result)
+}
+
+fn conclude_records(mut recorder: Recorder<'_>) -> Result<fabric_records::Summary, Error> {
     let cycles = recorder.take_cycles();
     recorder.write_cycles(&deadlock::presume(cycles))?;
-    let summary = recorder.into_summary();
-    Ok(output.writer.finish(&summary)?)
+    Ok(recorder.into_summary())
 }

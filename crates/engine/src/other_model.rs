@@ -34,6 +34,11 @@ pub trait NetworkModel {
     /// Simulates a little further, appends the records, and returns whether anything is left to happen.
     fn advance(&mut self, records: &mut Vec<Record>) -> bool;
 
+    /// Returns whether no call of [`Self::advance`] gives an earlier record than the call before it.
+    fn keeps_time_order(&self) -> bool {
+        true
+    }
+
     /// Returns the time before which everything has happened.
     fn now(&self) -> Time;
 
@@ -185,6 +190,10 @@ impl ModelRun<'_> {
             });
             advanced.map_err(Error::InvariantViolated)?;
             batcher.add_until(model.now(), vec![records])?;
+            // The recorder takes each batch to be in order of time.
+            if !model.keeps_time_order() {
+                batcher.write_pending()?;
+            }
             if !has_more || model.now() >= self.experiment.fabric.settings.stop_time() {
                 return Ok(true);
             }

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use fabric_model::hand_over::HandOver;
 use fabric_model::ids::{NodeId, PortId};
 use fabric_model::packet::Arrival;
-use fabric_model::record::Record;
+use fabric_model::record::{Event, Record};
 use fabric_model::units::{Duration, Time};
 use fabric_model::{CheckDepth, Experiment, Fabric, Node, Outbox};
 use fabric_records::Incident;
@@ -62,78 +62,175 @@ pub fn run_window(
     control: &RunControl<'_>,
     mut on_event: impl FnMut(WindowEvent),
 ) -> Result<WindowEnd, Error> {
-    let fabric = &experiment.fabric;
-    let (until, useful) = (measured.end, crate::useful_threads(&fabric.topology));
-    let length = (until - start.now).as_picos().max(1) as f64;
-    let interval = barrier_interval(fabric);
-    let (mut cycles, mut work, mut from) = (CycleFinder::default(), Work::default(), start.now);
-    let (mut drained_at, mut is_done) = (None, false);
-    let mut run = |states, until: Time, on_event: &mut dyn FnMut(WindowEvent)| {
-        cores.limit_to(useful);
+    let mut window = OpenWindow::new(experiment, (start, measured.end), cores, control);
+    window.run_until(measured.start, |records| on_event(WindowEvent::Records(records)))?;
+    on_event(WindowEvent::WarmedUp(HandOver { now: measured.start, ..window.state() }));
+    window.run_until(measured.end, |records| on_event(WindowEvent::Records(records)))?;
+    window.now = window.now.max(measured.start);
+    window.finish(|records| on_event(WindowEvent::Records(records)))
+}
+
+/// A window whose caller decides on the way how long it lasts.
+pub struct OpenWindow<'a> {
+    experiment: &'a Experiment,
+    start: &'a HandOver,
+    expected_end: Time,
+    cores: &'a CoreShare,
+    control: &'a RunControl<'a>,
+    nodes: Nodes,
+    /// The records of taking over, until the caller has had them.
+    first_records: Vec<Record>,
+    cycles: CycleFinder,
+    work: Work,
+    now: Time,
+    /// The time before which nothing happens.
+    next_event: Time,
+    is_done: bool,
+    is_drained: bool,
+}
+
+impl<'a> OpenWindow<'a> {
+    /// Takes over in the state `start`. The `expected_end` only guides the sharing of `cores`.
+    pub fn new(
+        experiment: &'a Experiment,
+        (start, expected_end): (&'a HandOver, Time),
+        cores: &'a CoreShare,
+        control: &'a RunControl<'a>,
+    ) -> Self {
+        cores.limit_to(1);
+        let (nodes, first_records) = take_over(&experiment.fabric, start);
+        Self {
+            experiment,
+            start,
+            expected_end,
+            cores,
+            control,
+            nodes,
+            first_records,
+            cycles: CycleFinder::default(),
+            work: Work::default(),
+            now: start.now,
+            next_event: start.now,
+            is_done: false,
+            is_drained: false,
+        }
+    }
+
+    /// Returns the time up to which it has been simulated.
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    /// Returns whether the load is done, so that a run would have ended.
+    pub fn is_drained(&self) -> bool {
+        self.is_drained
+    }
+
+    /// Returns the data packets and ACKs so far, once for each link crossed.
+    pub fn transmissions(&self) -> u64 {
+        self.work.transmissions
+    }
+
+    /// Returns the state of the hosts.
+    pub fn state(&self) -> HandOver {
+        self.nodes.hand_over(&self.experiment.fabric, self.now)
+    }
+
+    /// Returns the last batch of records that the window would have if it ended now.
+    pub fn totals(&self) -> Vec<Record> {
+        let (fabric, mut out) = (&self.experiment.fabric, Outbox::default());
+        for node in &self.nodes.nodes {
+            node.clone().finish_without_workload(fabric, self.now, &mut out);
+        }
+        out.records
+    }
+
+    /// Goes on `until` that time, or until it is drained. Each batch of records is sorted by time and node.
+    pub fn run_until(
+        &mut self,
+        until: Time,
+        mut on_records: impl FnMut(Vec<Record>),
+    ) -> Result<(), Error> {
+        let (fabric, cores) = (&self.experiment.fabric, self.cores);
+        let interval = barrier_interval(fabric);
+        let length = (self.expected_end - self.start.now).as_picos().max(1) as f64;
+        on_records(std::mem::take(&mut self.first_records));
+        if self.is_drained || until <= self.next_event {
+            self.now = if self.is_drained { self.now } else { self.now.max(until) };
+            return Ok(());
+        }
+        cores.limit_to(crate::useful_threads(&fabric.topology));
         let budget = ThreadBudget { threads: cores.cores(), share: Some(cores), script: &[] };
-        with_executor(fabric, budget, states, |executor| {
-            while from < until && drained_at.is_none() {
-                if control.should_stop.load(Ordering::Relaxed) {
+        let states = std::mem::take(&mut self.nodes).into_states();
+        self.nodes = with_executor(fabric, budget, states, |executor| {
+            self.now = until;
+            while self.next_event < until && !self.is_drained {
+                if self.control.should_stop.load(Ordering::Relaxed) {
                     return Err(Error::StoppedInWindow);
                 }
-                let end_of_epoch = from.next_multiple(EPOCH);
+                let (from, end_of_epoch) = (self.next_event, self.next_event.next_multiple(EPOCH));
                 let mut horizon = Horizon::after(from, interval, end_of_epoch.min(until));
                 let (report, now) = (executor.advance_to(from, &mut horizon)?, horizon.time());
                 report.ensure_no_violation(fabric, now)?;
-                work.transmissions = report.progress.transmissions;
+                self.work.transmissions = report.progress.transmissions;
                 if now == end_of_epoch.min(until) {
-                    work.barriers += EPOCH.as_picos() / interval.as_picos();
+                    self.work.barriers += EPOCH.as_picos() / interval.as_picos();
                 }
                 let mut records = Vec::from_iter(report.records.into_iter().flatten());
                 records.sort_by_key(|it| (it.at, it.node));
-                records.iter().for_each(|record| cycles.observe(record, fabric));
-                on_event(WindowEvent::Records(records));
-                cores.set_progress((now - start.now).as_picos() as f64 / length);
+                records.iter().for_each(|record| self.cycles.observe(record, fabric));
+                on_records(records);
+                cores.set_progress(((now - self.start.now).as_picos() as f64 / length).min(1.0));
                 // As in a run, an epoch that has begun keeps its last barrier.
-                (from, is_done) = (report.next_event, report.progress.busy_hosts == 0);
+                self.next_event = report.next_event;
+                self.is_done = report.progress.busy_hosts == 0;
                 if now < end_of_epoch {
-                    from = from.clamp(now, end_of_epoch - Duration::from_picos(1));
-                } else if is_done {
-                    drained_at = Some(now);
+                    let last = end_of_epoch - Duration::from_picos(1);
+                    self.next_event = self.next_event.clamp(now, last);
+                } else if self.is_done {
+                    (self.now, self.is_drained) = (now, true);
                 }
             }
             let unloaded = executor.unload()?;
             cores.limit_to(1);
             Ok(Nodes::of(unloaded, fabric))
+        })?;
+        Ok(())
+    }
+
+    /// Ends the window. Its last records have the nodes' totals and the messages that are still on their QPs.
+    pub fn finish(mut self, on_records: impl FnOnce(Vec<Record>)) -> Result<WindowEnd, Error> {
+        let Self { experiment, start, cores, control, work, now, .. } = self;
+        let fabric = &experiment.fabric;
+        self.nodes.check_invariants(fabric, now)?;
+        let (state, pairs_in_flight) = (self.state(), self.nodes.pairs_in_flight());
+        // A watchdog would act on a cycle that lasts, but without one this is the only sign of a deadlock.
+        let ends_in_cycle = has_cycle(&self.nodes.nodes, fabric);
+        let mut out = Outbox::default();
+        let is_whole_run = self.is_done && start.now == Time::ZERO;
+        let finish = if is_whole_run { Node::finish } else { Node::finish_without_workload };
+        self.nodes.nodes.into_iter().for_each(|node| finish(node, fabric, now, &mut out));
+        out.records.iter().for_each(|record| self.cycles.observe(record, fabric));
+        on_records(out.records);
+        let cycles = self.cycles.finish(fabric).cycles;
+        cores.limit_to(if cycles.is_empty() { 1 } else { crate::useful_threads(&fabric.topology) });
+        let test =
+            DeadlockTest { experiment, control, threads: cores.cores(), work, progress: 1.0 };
+        let reports = test.judge_cycles(|| take_over(fabric, start).0.into_states(), &cycles)?;
+        let count = |incident| reports.iter().filter(|(it, _)| *it == incident).count() as u64;
+        Ok(WindowEnd {
+            state,
+            pairs_in_flight,
+            transmissions: work.transmissions,
+            deadlocks: count(Incident::Deadlock),
+            untested_cycles: count(Incident::UntestedCycle) + u64::from(ends_in_cycle),
+            is_whole_run,
         })
-    };
-    cores.limit_to(1);
-    let warm = run(initial_states(fabric, start), measured.start, &mut on_event)?;
-    on_event(WindowEvent::WarmedUp(warm.hand_over(fabric, measured.start)));
-    let mut end = run(warm.into_states(), until, &mut on_event)?;
-    let until = drained_at.unwrap_or(until).max(measured.start);
-    end.check_invariants(fabric, until)?;
-    let (state, pairs_in_flight) = (end.hand_over(fabric, until), end.pairs_in_flight());
-    // A watchdog would act on a cycle that lasts, but without one this is the only sign of a deadlock.
-    let ends_in_cycle = has_cycle(&end.nodes, fabric);
-    let mut out = Outbox::default();
-    let is_whole_run = is_done && start.now == Time::ZERO;
-    let finish = if is_whole_run { Node::finish } else { Node::finish_without_workload };
-    end.nodes.into_iter().for_each(|node| finish(node, fabric, until, &mut out));
-    out.records.iter().for_each(|record| cycles.observe(record, fabric));
-    on_event(WindowEvent::Records(out.records));
-    let cycles = cycles.finish(fabric).cycles;
-    cores.limit_to(if cycles.is_empty() { 1 } else { useful });
-    let test = DeadlockTest { experiment, control, threads: cores.cores(), work, progress: 1.0 };
-    let reports = test.judge_cycles(|| initial_states(fabric, start), &cycles)?;
-    let count = |incident| reports.iter().filter(|(it, _)| *it == incident).count() as u64;
-    Ok(WindowEnd {
-        state,
-        pairs_in_flight,
-        transmissions: work.transmissions,
-        deadlocks: count(Incident::Deadlock),
-        untested_cycles: count(Incident::UntestedCycle) + u64::from(ends_in_cycle),
-        is_whole_run,
-    })
+    }
 }
 
-/// Returns the state of every node at the hand-over, in order of id.
-fn initial_states(fabric: &Fabric, start: &HandOver) -> Vec<InitialState> {
+/// Returns the nodes at the hand-over, and the records of the operations that end with it.
+fn take_over(fabric: &Fabric, start: &HandOver) -> (Nodes, Vec<Record>) {
     let mut all = empty_fabric_at(fabric, start.now);
     let mut out = Outbox::default();
     for host in &start.hosts {
@@ -142,7 +239,8 @@ fn initial_states(fabric: &Fabric, start: &HandOver) -> Vec<InitialState> {
             all.arrivals[arrival.node.index()].push(arrival);
         }
     }
-    all.into_states()
+    out.records.retain(|it| matches!(it.event, Event::OperationEnded(_)));
+    (all, out.records)
 }
 
 /// Returns the nodes and their pending arrivals as they are at `now`, if only the faults have happened.
@@ -156,6 +254,7 @@ fn empty_fabric_at(fabric: &Fabric, now: Time) -> Nodes {
 }
 
 /// The nodes at a barrier in order of id, and the arrivals that are on their way to each.
+#[derive(Default)]
 struct Nodes {
     nodes: Vec<Node>,
     arrivals: Vec<Vec<Arrival>>,

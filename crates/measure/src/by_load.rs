@@ -38,7 +38,7 @@ pub(crate) fn of_messages<'a>(
 ) -> WorstLoads<'a> {
     let (loads, groups) = (Loads::of(summary), &slowdowns.groups);
     let mut worst = WorstLoads::new(reported_tags);
-    let mut names = offer_operations(&mut worst, operations, fabric, summary.status);
+    let mut names = offer_operations(&mut worst, operations, fabric, summary);
     names.extend(backgrounds_that_share_tags(summary));
     slowdowns.for_each_group(|position, sorted| {
         let (group, counts) = &groups[position];
@@ -114,8 +114,9 @@ fn offer_operations(
     worst: &mut WorstLoads,
     loads: &[(&Load, Vec<Operation>)],
     fabric: Option<&Fabric>,
-    status: Status,
+    Summary { status, sampling, .. }: &Summary,
 ) -> BTreeMap<u64, String> {
+    let status = *status;
     let parts = Vec::from_iter(loads.chunk_by(|(a, _), (b, _)| is_same_job(a, b)));
     let kind_of = |part: &[(&Load, _)]| {
         let Load { tag, kind, .. } = part[0].0;
@@ -139,7 +140,9 @@ fn offer_operations(
         let unfinished = part.iter().flat_map(|(_, operations)| operations).filter(never_ends);
         let left_out = part.iter().map(|(load, kept)| load.operations - kept.len() as u64);
         let never_finished = left_out.fold(unfinished.count() as u64, u64::saturating_add);
+        let late_ns = sampling.as_ref().and_then(|it| it.late_ns.get(&load.first_id));
         let compute_ns = fabric.and_then(|fabric| compute_between(fabric, load));
+        let compute_ns = compute_ns.map(|it| it + late_ns.copied().unwrap_or(0) as f64);
         let checkpoints = fabric.and_then(|fabric| {
             let (first_id, numbers) = blocking_checkpoints(fabric, load)?;
             loads.iter().find(|(it, _)| it.first_id == first_id)?.1.get(numbers)

@@ -137,7 +137,7 @@ impl Congestion {
 /// How many lossless queues took in a packet beyond `switch.queue_limit`, which a real switch would
 /// have dropped.
 pub fn lossless_queues_at_limit(summary: &Summary, records: &Records) -> Result<u64, Error> {
-    if let Some(sampling) = &summary.sampling {
+    if let Some(sampling) = summary.sampling.as_ref().filter(|it| it.seams.is_empty()) {
         return Ok(sampling.lossless_queues_at_limit);
     }
     let lossless = &summary.lossless_priorities;

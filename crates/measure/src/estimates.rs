@@ -9,6 +9,7 @@
 
 mod cores;
 mod gaps;
+mod seams;
 mod widths;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use fabric_records::{Engine, Estimate, LoadKind, Summary};
 use cores::Subject;
 pub use cores::{fluid_error_of_transfers, rests_on_few_operations};
 pub use gaps::Stall;
+pub use seams::{DEFAULT_SPAN_NS, offset_at_full_coverage};
 pub use widths::{Evidence, Width};
 
 use crate::{Better, Figure, Metric, MetricKey, Metrics, Provenance, Provenances, Unit};
@@ -79,6 +81,9 @@ fn before_gaps(
     source: &mut Provenance,
 ) -> ([f64; 2], Option<f64>) {
     let Subject { fluid, run, .. } = subject;
+    if !run.seams().is_empty() {
+        return (seams::interval(subject, run.seams(), source), None);
+    }
     let figure = sampled.map_or(fluid, |it| it.figure);
     source.basis = if sampled.is_some() { Engine::Sampled } else { Engine::Fluid };
     (source.evidence, source.confidence) = (None, None);

@@ -439,7 +439,7 @@ pub struct PriorityTotals {
 impl PriorityTotals {
     /// Returns the entry for `priority` in the sorted list `all`, after adding it if it was missing.
     #[inline]
-    pub(crate) fn find_or_add(all: &mut Vec<Self>, priority: Priority) -> &mut Self {
+    pub fn find_or_add(all: &mut Vec<Self>, priority: Priority) -> &mut Self {
         let index = all.iter().take_while(|totals| totals.priority < priority).count();
         if all.get(index).is_none_or(|totals| totals.priority != priority) {
             all.reserve_exact(1);

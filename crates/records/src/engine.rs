@@ -35,7 +35,8 @@ impl fmt::Display for Engine {
     }
 }
 
-/// What the windows of a sampled run showed. The run's tables and other totals are the fluid model's.
+/// What the windows of a sampled run showed. The run's tables and other totals are the fluid model's, unless it has
+/// `seams`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sampling {
     /// The share of the traffic that had packets, from 0 to 1.
@@ -57,6 +58,44 @@ pub struct Sampling {
     pub trimmed_packets: u64,
     /// Each metric that the windows have corrected, by its key.
     pub estimates: BTreeMap<String, Estimate>,
+    /// At full coverage, the end of each of the `windows`, which are then called spans. All tables come from their packets.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub seams: Vec<Seam>,
+    /// At full coverage, by how much the last iteration of each load of `[[training]]` is later than its rows, by the load's
+    /// first id. Each span begins at the fluid model's time, so its rows lack the lags of the spans before it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub late_ns: BTreeMap<u64, i64>,
+}
+
+/// Where a span of packets ends, and what it has shown.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Seam {
+    /// When the next span takes over, or the run's traffic ends.
+    pub at_ns: u64,
+    /// The drift of each tag that used the network. In a run with very many tags, all have that of the empty tag.
+    pub drifts: BTreeMap<String, Drift>,
+    /// The packets that the span dropped for want of room. This and the next fields include the times that it shares with
+    /// other spans.
+    pub overflow: u64,
+    /// The packets that it dropped for any cause.
+    pub drops: u64,
+    /// The packets that it trimmed.
+    pub trimmed_packets: u64,
+    /// Its longest pause.
+    pub longest_pause_ns: u64,
+}
+
+/// How far packets and the fluid model drifted apart on some traffic, within one span.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Drift {
+    /// The fluid model's times for the collectives and messages, or for their parts in the span, added up.
+    pub fluid_ns: u64,
+    /// The packets' times for the same.
+    pub packets_ns: u64,
+    /// The differences of those times, added up without their signs.
+    pub apart_ns: u64,
+    /// How much later than the fluid model packets came to the end of the span's traffic. It is negative if they were earlier.
+    pub lag_ns: i64,
 }
 
 /// A time that was simulated with packets.

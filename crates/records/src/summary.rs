@@ -208,6 +208,11 @@ impl Summary {
         std::array::from_fn(|kind| own[kind].max(seen.unwrap_or_default()[kind]))
     }
 
+    /// The seams between the spans of a run with full coverage. Any other run has none.
+    pub fn seams(&self) -> &[crate::Seam] {
+        self.sampling.as_ref().map_or(&[], |it| &it.seams)
+    }
+
     /// The share of the run's traffic that had packets, from 0 to 1.
     pub fn coverage(&self) -> f64 {
         match &self.sampling {

@@ -93,6 +93,7 @@ impl Notes {
         let share = self.early.share_to_keep(window.span, &self.survey);
         WindowTask {
             share,
+            bounds: None,
             start: self.restart_points.last_until(window.span.from),
             window: window.clone(),
             required_tags: self.required_tags.clone(),

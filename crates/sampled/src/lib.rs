@@ -15,6 +15,8 @@
 //!    Lossy drops in a window, and a few reads that are still unsure, are checked from the start of the run, if that is cheap.
 //! 6. The `gaps` say what packets can do that neither the pass nor the windows rule out. A fluid run has them too.
 //!
+//! A run with `full_coverage` has long spans in place of windows, and takes all its tables from them.
+//!
 //! Every decision follows from counted work, so the result depends on neither the cores nor the clock.
 
 mod budget;
@@ -25,6 +27,7 @@ mod early;
 mod effort;
 mod error;
 mod fluid_pass;
+mod full_coverage;
 mod gaps;
 mod parts;
 mod progress;

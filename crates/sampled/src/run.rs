@@ -94,6 +94,9 @@ pub fn useful_threads(experiment: &Experiment) -> usize {
 pub fn run(simulation: &Simulation<'_>, output: RunOutput) -> Result<Summary, Error> {
     let Simulation { experiment, placement, control, checkpoints, observer, .. } = *simulation;
     let budget = Budget::of(experiment);
+    if let Some(budget) = budget.filter(|it| it.asked >= 1.0) {
+        return crate::full_coverage::run(simulation, budget, share_of(placement)?, output);
+    }
     if budget.is_some() || experiment.fabric.settings.engine == Engine::Fluid {
         return simulation.estimate(budget, output);
     }
@@ -103,7 +106,7 @@ pub fn run(simulation: &Simulation<'_>, output: RunOutput) -> Result<Summary, Er
 /// Does as [`run()`], but chooses and thins the windows as those of a very large fabric are. That way of sampling can
 /// then be compared with packets on a small one.
 pub fn run_as_large(simulation: &Simulation<'_>, output: RunOutput) -> Result<Summary, Error> {
-    match Budget::of(simulation.experiment) {
+    match Budget::of(simulation.experiment).filter(|it| it.asked < 1.0) {
         Some(mut budget) => {
             budget.can_look_back = false;
             simulation.estimate(Some(budget), output)

@@ -43,6 +43,12 @@ pub struct Sample {
 }
 
 impl Sample {
+    /// Returns the sample of a span of a run with full coverage, which compares the engines by itself.
+    pub(crate) fn of_span(window: Window, packets: WindowResult) -> Self {
+        let (fluid, fluid_signals, fluid_figures) = Default::default();
+        Self { window, share: 1.0, fluid, fluid_signals, fluid_figures, packets }
+    }
+
     pub(crate) fn has_lossy_drops(&self) -> bool {
         self.packets.losses[1] > 0
     }

@@ -51,7 +51,7 @@ pub(crate) struct Sampler<'scope, 'env> {
     /// Those of an earlier attempt at the run too.
     pub samples: Vec<Sample>,
     saved_at: Instant,
-    failure: Option<Error>,
+    pub failure: Option<Error>,
 }
 
 struct Running<'scope> {
@@ -186,16 +186,21 @@ impl<'scope, 'env> Sampler<'scope, 'env> {
 
     /// Lends the windows the cores of the pass, until one has ended and a core is free. Returns false if none will.
     pub fn wait_for_one(&mut self) -> bool {
+        self.wait_for_one_with(&|| {})
+    }
+
+    /// Does as [`Self::wait_for_one`], and calls `on_wait` about once a second meanwhile.
+    pub fn wait_for_one_with(&mut self, on_wait: &dyn Fn()) -> bool {
         let executor = self.means.executor.inspect(|it| it.set_pass_waiting(true));
-        let has_ended = self.lend_cores();
+        let has_ended = self.lend_cores(on_wait);
         if let Some(executor) = executor {
             executor.set_pass_waiting(false);
         }
         has_ended
     }
 
-    fn lend_cores(&mut self) -> bool {
-        let samples = self.samples.len();
+    fn lend_cores(&mut self, on_wait: &dyn Fn()) -> bool {
+        let (samples, mut reported_at) = (self.samples.len(), Instant::now());
         self.cores.limit_to(0);
         self.held_up = self.cores.seconds_left();
         while self.has_windows_left() && !self.means.should_stop.load(Ordering::Relaxed) {
@@ -204,6 +209,10 @@ impl<'scope, 'env> Sampler<'scope, 'env> {
                 self.poll();
             } else if self.cores.try_resume(self.useful_cores) {
                 break;
+            }
+            if reported_at.elapsed() >= PROGRESS_INTERVAL {
+                on_wait();
+                reported_at = Instant::now();
             }
             std::thread::sleep(POLL_INTERVAL);
         }

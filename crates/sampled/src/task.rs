@@ -47,6 +47,8 @@ pub struct WindowTask {
     pub(crate) cost: f64,
     /// The share of the window's traffic that can be afforded.
     pub(crate) share: f64,
+    /// It has these if it is a span of a run with full coverage.
+    pub(crate) bounds: Option<crate::full_coverage::Bounds>,
 }
 
 /// Runs windows elsewhere than on the run's own cores.
@@ -94,6 +96,12 @@ impl WindowTask {
     ) -> Result<Sample, Error> {
         if let Some(tag) = self.window.solo_tag() {
             return crate::solo::run(tag, experiment, threads, should_stop);
+        }
+        if let Some(bounds) = self.bounds {
+            let fluid = self.model(experiment, threads.cores())?;
+            let replay = Replay { fluid, threads, should_stop };
+            let packets = crate::full_coverage::run_span(bounds, experiment, replay)?;
+            return Ok(Sample::of_span(self.window.clone(), packets));
         }
         let (fabric, span) = (&experiment.fabric, self.window.span);
         let span =
@@ -176,10 +184,10 @@ struct FluidSide {
 }
 
 /// The fluid model, going over a part of its run again.
-struct Replay<'a> {
-    fluid: Fluid<'a>,
-    threads: &'a CoreShare,
-    should_stop: &'a AtomicBool,
+pub(crate) struct Replay<'a> {
+    pub fluid: Fluid<'a>,
+    pub threads: &'a CoreShare,
+    pub should_stop: &'a AtomicBool,
 }
 
 impl Replay<'_> {
@@ -223,7 +231,7 @@ impl Replay<'_> {
         Ok(FluidSide { start, progress, signals, ranks_under_way, traffic, timeouts })
     }
 
-    fn advance(
+    pub fn advance(
         &mut self,
         until: Time,
         mut on_records: impl FnMut(&[Record]),
@@ -258,8 +266,14 @@ mod tests {
             Request { text: Some(text), schemes: vec!["dcqcn".into()], ..Request::default() };
         let experiment = Scenario::load(&request).unwrap().build("dcqcn", 1).unwrap();
         let window = Window { span: Span::of_nanos(1_000_000, 3_000_000), purpose: String::new() };
-        let task =
-            WindowTask { start: Arc::new([]), window, required_tags: Vec::new(), cost: 1.0, share };
+        let task = WindowTask {
+            start: Arc::new([]),
+            window,
+            required_tags: Vec::new(),
+            cost: 1.0,
+            share,
+            bounds: None,
+        };
         task.run(&experiment, 1, &AtomicBool::new(false)).unwrap()
     }
 

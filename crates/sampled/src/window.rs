@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
 
-use fabric_check::{Promise, check_records};
+use fabric_check::{CheckReport, Promise, check_records};
 use fabric_engine::{
     CoreShare, RunControl, RunOutput, WindowEnd, WindowEvent, run_window, write_records,
 };
@@ -66,6 +66,8 @@ pub(crate) struct WindowResult {
     pub(crate) transmissions: u64,
     /// See [`WindowEnd::is_whole_run`].
     pub(crate) is_whole_run: bool,
+    /// Only a span of a run with full coverage has this, and it takes megabytes.
+    pub(crate) of_span: Option<crate::full_coverage::Outcome>,
 }
 
 /// Returns how long after a hand-over the packets' queues and pauses can be relied on.
@@ -160,11 +162,6 @@ impl PacketWindow<'_> {
         let run = Run::open(&dir)?;
         let records = Records::read(&run)?;
         let measures = Measures::of(&run.summary, &records, Some(&self.setup(experiment)))?;
-        let findings = check_records(&run, &records)?.findings;
-        let about_packets = findings.iter().filter(|it| it.promise != Promise::HonestStatus);
-        let broken = about_packets.flat_map(|finding| {
-            finding.violations.keys().map(|&way| (finding.promise as u8, way.to_owned()))
-        });
         let (mut paused, mut paused_switches) = (PausedTimes::default(), BTreeSet::new());
         let topology = &experiment.fabric.topology;
         records.pauses.for_each(|pause| {
@@ -189,9 +186,10 @@ impl PacketWindow<'_> {
             watchdog: [run.summary.watchdog.releases, run.summary.watchdog.escapes],
             deadlocks: 0,
             untested_cycles: 0,
-            broken_promises: broken.collect(),
+            broken_promises: broken_promises(&check_records(&run, &records)?),
             transmissions: 0,
             is_whole_run: false,
+            of_span: None,
         })
     }
 
@@ -202,6 +200,15 @@ impl PacketWindow<'_> {
         };
         setup_of(experiment, self.required_tags.iter().map(about).collect())
     }
+}
+
+/// Returns the [`WindowResult::broken_promises`] of a `report`.
+pub(crate) fn broken_promises(report: &CheckReport) -> Vec<(u8, String)> {
+    let about_packets = report.findings.iter().filter(|it| it.promise != Promise::HonestStatus);
+    let broken = about_packets.flat_map(|finding| {
+        finding.violations.keys().map(|&way| (finding.promise as u8, way.to_owned()))
+    });
+    broken.collect()
 }
 
 /// Returns a temporary folder for runs that are only measured.
@@ -221,7 +228,7 @@ pub(crate) fn setup_of(experiment: &Experiment, requirements: Vec<Requirement>) 
 
 /// Returns `record` as it is measured, if it is. Losses and pauses count only `from` the end of the warm-up,
 /// because the burst that fills the queues can cause some.
-fn kept(mut record: Record, from: Time, fabric: &Fabric) -> Option<Record> {
+pub(crate) fn kept(mut record: Record, from: Time, fabric: &Fabric) -> Option<Record> {
     let uses_network = |peer| !fabric.topology.share_domain(record.node, peer);
     let is_kept = match &mut record.event {
         Event::Ended { message, .. } => uses_network(message.dst),

@@ -170,6 +170,11 @@ impl Variant {
     /// Whether the tables of any of its runs are the fluid model's. The windows of a sampled run correct its times,
     /// bandwidths and peaks, but not what happened when or where.
     pub fn has_fluid_tables(&self) -> bool {
+        self.measured().any(|(run, _)| !run.basis().is_packet() && run.seams().is_empty())
+    }
+
+    /// Whether any of its runs is an estimate.
+    pub fn is_estimated(&self) -> bool {
         self.measured().any(|(run, _)| !run.basis().is_packet())
     }
 
@@ -186,7 +191,7 @@ impl Variant {
     /// The [share of all ports' busy time that was paused](Congestion::paused_share_of_busy_time), on the worst seed.
     pub fn paused_share_of_all_traffic(&self) -> Option<String> {
         let shares = self.measured().filter_map(|(_, it)| it.paused_share_of_busy_time());
-        Some(with_sign(show(Unit::Share, shares.reduce(f64::max)?), self.has_fluid_tables()))
+        Some(with_sign(show(Unit::Share, shares.reduce(f64::max)?), self.is_estimated()))
     }
 
     /// The incasts of all its seeds.

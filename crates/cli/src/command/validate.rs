@@ -60,6 +60,9 @@ struct IntervalsArgs {
     /// Keep every estimate beside its packet runs in this folder, and reuse the files that are there
     #[arg(long, value_name = "FOLDER")]
     keep: Option<PathBuf>,
+    /// Measure the errors of runs with full coverage instead, which have a table of their own
+    #[arg(long)]
+    full_coverage: bool,
 }
 
 #[derive(clap::Args)]
@@ -241,23 +244,32 @@ fn against_corpus(args: CorpusArgs) -> Outcome {
     Ok(exit_of(&cases))
 }
 
-fn measure_intervals(IntervalsArgs { folder, scenarios, threads, keep }: IntervalsArgs) -> Outcome {
+fn measure_intervals(args: IntervalsArgs) -> Outcome {
+    let IntervalsArgs { folder, scenarios, threads, keep, full_coverage } = args;
     const COVERAGE: &str = "10%";
     let threads = threads.map_or(0, NonZeroUsize::get);
-    let file = |name| keep.as_ref().map(|folder| folder.join(name));
+    let prefix = if full_coverage { "full-coverage-" } else { "" };
+    let file = |name| keep.as_ref().map(|folder| folder.join(format!("{prefix}{name}")));
     let halls = fluid::widths::kept(file("halls.json").as_deref(), || {
         let bar = Bars::default().add("halls".to_owned());
         let work = fluid::corpus::Work { commit: "", threads, on_progress: &|it| bar.set(it) };
-        let cases = fluid::corpus::Corpus::open(&folder)?.compare(COVERAGE, None, &work)?;
+        let corpus = fluid::corpus::Corpus::open(&folder)?;
+        if full_coverage {
+            return corpus.observe_full_coverage(&work);
+        }
+        let cases = corpus.compare(COVERAGE, None, &work)?;
         Ok(cases.into_iter().flat_map(|it| it.observations).collect())
     })?;
     let small = fluid::widths::kept(file("small.json").as_deref(), || {
         let bar = Bars::default().add("small scenarios".to_owned());
-        fluid::observe_mixed(1001..1001 + u64::from(scenarios), COVERAGE, threads, &|it| {
-            bar.set(it)
-        })
+        let (numbers, on_progress) = (1001..1001 + u64::from(scenarios), &|it| bar.set(it));
+        match full_coverage {
+            true => fluid::full_coverage::observe_small(numbers, threads, on_progress),
+            false => fluid::observe_mixed(numbers, COVERAGE, threads, on_progress),
+        }
     })?;
-    print_line(fluid::widths::table(&halls, &small).trim_end())
+    let table = if full_coverage { fluid::full_coverage::table } else { fluid::widths::table };
+    print_line(table(&halls, &small).trim_end())
 }
 
 fn exit_of(cases: &[fluid::Case]) -> Exit {

@@ -337,7 +337,7 @@ impl Facts<'_> {
     }
 
     fn setting(&self, key: &str) -> Option<Outcome> {
-        if matches!(key, "engine" | "coverage" | "fluid_steps" | "until") {
+        if matches!(key, "engine" | "coverage" | "span" | "fluid_steps" | "until") {
             return Some(UNUSED);
         }
         let (table, rest) = key.split_once('.')?;

@@ -105,6 +105,11 @@ pub(crate) struct Checkpoint {
 }
 
 impl Checkpoints<'_> {
+    /// Returns whether the store has a checkpoint with this run's key.
+    pub fn has_any(&self) -> bool {
+        self.list().next().is_some()
+    }
+
     /// Returns the published checkpoints that have a valid manifest and this run's key, newest
     /// first.
     pub(crate) fn list(&self) -> impl Iterator<Item = Checkpoint> {

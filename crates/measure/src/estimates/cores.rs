@@ -39,7 +39,7 @@ impl<'a> Subject<'a> {
     }
 
     /// Returns the loads that have its tag, or whose traffic has.
-    fn loads(self) -> impl Iterator<Item = &'a Load> {
+    pub fn loads(self) -> impl Iterator<Item = &'a Load> {
         self.run.loads.iter().filter(move |load| {
             let tags = if let LoadKind::Job { tags, .. } = &load.kind { &tags[..] } else { &[] };
             self.tag.is_none_or(|tag| load.tag == tag || tags.iter().any(|it| it == tag))

@@ -11,10 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Figure, Metric};
 
 /// An engine's rows of halls come before its rows for any run.
-static WIDTHS: LazyLock<Vec<Width>> = LazyLock::new(|| {
-    let rows = csv::Reader::from_reader(&include_bytes!("widths.csv")[..]).into_deserialize();
-    rows.collect::<Result<_, _>>().expect("the table is generated, and a test reads it")
-});
+static WIDTHS: LazyLock<Vec<Width>> = LazyLock::new(|| Width::read(include_str!("widths.csv")));
 
 /// What a run shows about the error of one of its figures.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -76,8 +73,23 @@ impl Evidence {
 }
 
 impl Width {
+    pub(super) fn read(table: &str) -> Vec<Self> {
+        let rows = csv::Reader::from_reader(table.as_bytes()).into_deserialize();
+        rows.collect::<Result<_, _>>().expect("the table is generated, and a test reads it")
+    }
+
     /// Returns the first row that is for such a figure. Those of the fluid engine stand in for any that were not measured.
     pub(super) fn of(
+        figure: (Engine, Metric),
+        busy_ns: f64,
+        run: Option<&Estimation>,
+    ) -> Option<&'static Self> {
+        Self::among(&WIDTHS, figure, busy_ns, run)
+    }
+
+    /// Does as [`Self::of`] with another `table`.
+    pub(super) fn among(
+        table: &'static [Self],
         (engine, metric): (Engine, Metric),
         busy_ns: f64,
         run: Option<&Estimation>,
@@ -88,7 +100,7 @@ impl Width {
             };
             row.is_for_any_run() || (busy_ns >= row.least_busy_ns && run.is_some_and(is_like))
         };
-        let rows = || WIDTHS.iter().filter(|row| row.metric == metric && is_for_run(row));
+        let rows = || table.iter().filter(|row| row.metric == metric && is_for_run(row));
         [engine, Engine::Fluid].into_iter().find_map(|it| rows().find(|row| row.engine == it))
     }
 

@@ -98,6 +98,11 @@ impl WorkloadRunner {
         self.host
     }
 
+    /// Returns the workload that it runs.
+    pub fn workload(&self) -> &Workload {
+        &self.workload
+    }
+
     /// Returns when the runner next acts by itself, or [`Time::NEVER`].
     #[inline]
     pub fn next_timer(&self) -> Time {

@@ -73,6 +73,9 @@ pub struct Settings {
     /// The share of the traffic that gets packets under the sampled engine. With "auto", the share
     /// falls as the run grows.
     pub coverage: Coverage,
+    /// How long each span of packets is at a coverage of 100%. Shorter spans can use more machines, and inherit more of the
+    /// fluid model's errors. By default it follows from the scheme and the load.
+    pub span: Option<Duration>,
     /// How long the steps of the fluid model are, under the fluid and the sampled engine.
     pub fluid_steps: FluidSteps,
     /// The simulated time at which a run stops, if its load has not ended by then. Such a run is
@@ -267,6 +270,9 @@ impl Settings {
         self.nic.validate()?;
         self.nccl.validate()?;
         self.watchdog.validate()?;
+        if let Some(span) = self.span {
+            require_positive(span, "span")?;
+        }
         if let Some(until) = self.until {
             require_positive(until, "until")?;
         }

@@ -484,6 +484,20 @@ impl Workload {
         records
     }
 
+    /// Iterates over the first message id and the tag of each collective, send or receive that is under way.
+    pub fn collectives_under_way(&self) -> impl Iterator<Item = (u64, crate::ids::TagId)> {
+        self.participants.all()
+    }
+
+    /// Iterates over the collectives, sends, receives and writes of jobs that have begun and have not ended.
+    pub fn communications_under_way(&self) -> impl Iterator<Item = OperationRecord> {
+        let executors = self.memberships.iter().filter_map(|member| match &member.generator {
+            Generator::Executor(executor) => Some(executor),
+            _ => None,
+        });
+        executors.flat_map(|it| it.communications())
+    }
+
     /// Returns the messages that have not started, so that a run which ends early can list them.
     /// Background traffic is left out, because there is no bound on how much of it is still to
     /// come.

@@ -164,6 +164,12 @@ impl Participants {
         Some((running.launch(loads), &running.participant))
     }
 
+    /// Iterates over the first message id and the tag of each.
+    pub fn all(&self) -> impl Iterator<Item = (u64, TagId)> {
+        let all = self.current.iter().chain(self.others.values().map(|it| &**it));
+        all.map(|it| (it.ids.start, it.tag))
+    }
+
     /// Returns the one that had the last event.
     #[inline]
     pub fn current(&self) -> Option<&Participant> {

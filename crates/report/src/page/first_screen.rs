@@ -50,7 +50,7 @@ pub fn of(title: &str, comparison: &Comparison) -> Markup {
             } @else {
                 (rows(verdict, &entries))
             }
-            @if comparison.variants.iter().any(Variant::has_fluid_tables) { (sheet::key_to_estimates()) }
+            @if comparison.variants.iter().any(Variant::is_estimated) { (sheet::key_to_estimates()) }
             div.basis {
                 div #certainty {
                     h2 { "How sure that is" }

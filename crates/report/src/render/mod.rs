@@ -11,6 +11,7 @@ mod iterations;
 mod nccl_tests;
 mod rows;
 pub mod scorecard;
+mod seams;
 pub mod so_far;
 mod terminal;
 

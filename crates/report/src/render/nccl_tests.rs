@@ -22,7 +22,7 @@ pub fn compared(comparison: &Comparison) -> Option<String> {
     let mut lines = Vec::new();
     for variant in &comparison.variants {
         for (series, sizes) in &variant.traffic.collectives {
-            let engine = if variant.has_fluid_tables() { ", estimated" } else { "" };
+            let engine = if variant.is_estimated() { ", estimated" } else { "" };
             lines.push(printable(format!("# {}: {series}{engine}", variant.scheme)));
             lines.extend(sizes.iter().map(|(&bytes, results)| match results.time.mean() {
                 Some(Nanos::NEVER) | None if variant.was_stopped() => {

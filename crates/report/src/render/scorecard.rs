@@ -30,6 +30,7 @@ impl Scorecard {
         let variants = &comparison.variants[..];
         let sections = [
             outcomes,
+            super::seams::rows,
             iterations::rows,
             operations,
             messages,
@@ -83,8 +84,9 @@ fn outcomes(section: &mut Section) {
     let cells = section.variants.iter().map(status).collect();
     section.rows.push(Row { label: "Status".to_owned(), cells });
     let engine = |variant: &Variant| variant.measured().map(|(run, _)| run.basis()).max();
-    if section.variants.iter().any(Variant::has_fluid_tables) {
+    if section.variants.iter().any(Variant::is_estimated) {
         section.row("Engine", |variant| match engine(variant)? {
+            Engine::Sampled if !variant.has_fluid_tables() => Some("spans of packets".to_owned()),
             Engine::Sampled => Some("sampled (~), else fluid".to_owned()),
             other => Some(other.to_string()),
         });
@@ -260,7 +262,8 @@ fn queues(section: &mut Section) {
 
 fn losses(section: &mut Section) {
     // Windows correct the totals, and not the drops of each cause.
-    if section.variants.iter().flat_map(Variant::measured).any(|it| it.0.sampling.is_some()) {
+    let has_windows = |run: &Summary| run.sampling.is_some() && run.seams().is_empty();
+    if section.variants.iter().flat_map(Variant::measured).any(|it| has_windows(it.0)) {
         section.count("Drops, at full queues", Metric::Overflow);
         section.count_if_any("Drops, of any cause", Metric::Drops);
     } else {

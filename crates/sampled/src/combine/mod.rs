@@ -89,6 +89,7 @@ pub(crate) fn combine(
         lossy_drops,
         trimmed_packets,
         estimates: estimates.collect(),
+        ..Sampling::default()
     };
     let all = Vec::from_iter(samples.iter().chain(solos.iter().copied()));
     let watchdog = std::array::from_fn(|kind| all.iter().map(|it| it.packets.watchdog[kind]).sum());

@@ -34,7 +34,8 @@ mod windows;
 use std::collections::BTreeMap;
 
 use fabric_model::Experiment;
-use fabric_model::units::{Bytes, Duration};
+use fabric_model::fault::FaultKind;
+use fabric_model::units::{Bytes, Duration, Time};
 use fabric_records::{Effect, Estimation, Gap, Waiting};
 
 pub(crate) use changes::stale_spans;
@@ -83,11 +84,7 @@ pub(crate) fn find(evidence: &Evidence<'_>) -> Estimation {
     let others = gaps.0.len();
     let possible_timeout = faults::find(evidence, &mut gaps);
     gaps.0.rotate_left(others);
-    gaps.add_if(
-        experiment.fabric.settings.until.is_some_and(|it| may_last(it, usage, &gaps)),
-        "packets may not have finished at the time in `until`",
-        &[Effect::Worse, Effect::Undelivered],
-    );
+    add_time_limit(evidence, &mut gaps);
     let (fabric, deepest) =
         (&experiment.fabric, usage.switches.iter().map(|it| Bytes(it.peak_queue as u64)).max());
     let queueing =
@@ -102,6 +99,33 @@ pub(crate) fn find(evidence: &Evidence<'_>) -> Estimation {
         gaps: gaps.0,
         waiting: evidence.waiting.clone(),
     }
+}
+
+/// Returns what is left open if all the traffic has had packets, which are those of a packet run until the `first_seam`.
+/// The intervals allow for the fluid model's errors by the drift at the seams. But a link that fails later meets the loads in
+/// other phases than in a packet run.
+pub(crate) fn at_full_coverage(evidence: &Evidence<'_>, first_seam: Time) -> Estimation {
+    let (fabric, mut gaps) = (&evidence.experiment.fabric, Gaps::default());
+    let cuts = fabric
+        .faults
+        .iter()
+        .filter(|it| !matches!(it.kind, FaultKind::SlowLink { .. } | FaultKind::BitErrors { .. }));
+    let mut changes = cuts.flat_map(|it| [it.from, it.until]).filter(|&it| it != Time::NEVER);
+    let mut estimation = Estimation { possible_timeout_ns: 0, ..find(evidence) };
+    if changes.any(|it| it + fabric.settings.routing.reconvergence >= first_seam) {
+        estimation.possible_timeout_ns = faults::find(evidence, &mut gaps).as_nanos();
+        gaps.0.retain(|it| it.effects != ANY_SPEED);
+    }
+    add_time_limit(evidence, &mut gaps);
+    Estimation { gaps: gaps.0, ..estimation }
+}
+
+fn add_time_limit(Evidence { experiment, usage, .. }: &Evidence<'_>, gaps: &mut Gaps) {
+    gaps.add_if(
+        experiment.fabric.settings.until.is_some_and(|it| may_last(it, usage, gaps)),
+        "packets may not have finished at the time in `until`",
+        &[Effect::Worse, Effect::Undelivered],
+    );
 }
 
 /// Returns whether a packet run can last as long as `until`, given these other `gaps`.

@@ -22,6 +22,7 @@ pub(super) fn find(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
         // Irrelevant: these choose how the run is simulated and recorded.
         engine: _,
         coverage: _,
+        span: _,
         fluid_steps: _,
         until: _,
         records: _,

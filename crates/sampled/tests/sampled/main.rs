@@ -5,6 +5,7 @@ mod deadlocks;
 mod far_off;
 mod faults;
 mod figures;
+mod full_coverage;
 mod gaps;
 mod hand_over;
 mod intervals;

@@ -16,28 +16,28 @@ const SAMPLED: [&str; 2] = ["engine=sampled", "coverage=30%"];
 
 #[derive(Default)]
 pub struct Means<'a> {
-    further_threads: usize,
-    checkpoints: Option<Checkpoints<'a>>,
-    executor: Option<&'a dyn WindowExecutor>,
+    pub further_threads: usize,
+    pub checkpoints: Option<Checkpoints<'a>>,
+    pub executor: Option<&'a dyn WindowExecutor>,
     /// The run is cancelled when it reports this much progress.
-    stop_at: Option<f64>,
+    pub stop_at: Option<f64>,
 }
 
 pub struct Outcome {
     pub summary: Summary,
     pub metrics: Metrics,
     pub sources: Provenances,
-    broken_promises: Vec<String>,
-    message_rows: usize,
+    pub broken_promises: Vec<String>,
+    pub message_rows: usize,
 }
 
 impl Outcome {
-    fn sampling(&self) -> &Sampling {
+    pub fn sampling(&self) -> &Sampling {
         self.summary.sampling.as_ref().unwrap()
     }
 }
 
-fn run(sets: &[&str], means: &Means<'_>) -> Outcome {
+pub fn run(sets: &[&str], means: &Means<'_>) -> Outcome {
     run_scenario(&scenario("dcqcn", sets), "dcqcn", means)
 }
 
@@ -78,9 +78,9 @@ pub fn run_scenario(scenario: &Scenario, scheme: &str, means: &Means<'_>) -> Out
 }
 
 /// Runs each window from bytes, on an experiment of its own, as a cluster's worker does.
-struct Worker {
-    experiment: Experiment,
-    windows: AtomicUsize,
+pub struct Worker {
+    pub experiment: Experiment,
+    pub windows: AtomicUsize,
 }
 
 impl Worker {
@@ -175,7 +175,7 @@ fn the_intervals_meet_the_range_of_the_packet_runs() {
 #[test]
 fn the_windows_have_the_share_of_the_traffic_that_was_asked_for() {
     for (set, shares) in [("coverage=30%", 0.24..=0.36), ("coverage=100%", 0.999..=1.0)] {
-        let outcome = run(&["engine=sampled", set], &Means::default());
+        let outcome = run(&["engine=sampled", "span=4ms", set], &Means::default());
         let Sampling { coverage, windows, .. } = outcome.sampling();
         assert!(shares.contains(coverage), "{coverage}");
         assert!(windows.len() > 2 && windows.is_sorted_by_key(|it| it.from_ns));

@@ -33,7 +33,7 @@ const CLASSES: &[(KeyClass, &str, &str)] = &[
     (
         KeyClass::Bookkeeping,
         "",
-        "name include seed seeds stop_at_miss advise prices records engine coverage fluid_steps",
+        "name include seed seeds stop_at_miss advise prices records engine coverage span fluid_steps",
     ),
     (KeyClass::Requirement, "", "requirements"),
     (KeyClass::Load, "", "failures faults fault_file load_scale random_faults until"),

@@ -25,6 +25,13 @@ impl Variant {
         Self { name: format!("{latency_ns}ns"), sets, simulate: ScratchRun::new }
     }
 
+    /// A run with full coverage, whose spans have the default length or so many nanoseconds.
+    pub fn full_coverage(span_ns: Option<u64>) -> Self {
+        let mut sets = vec!["engine=sampled".to_owned(), "coverage=100%".to_owned()];
+        sets.extend(span_ns.map(|it| format!("span={it}ns")));
+        Self { name: "full-coverage".to_owned(), sets, simulate: ScratchRun::new }
+    }
+
     /// A fluid run, a sampled run, and one that is sampled as a very large run is.
     pub fn estimates(coverage: &str) -> [Self; 3] {
         let fluid = vec!["engine=fluid".to_owned()];

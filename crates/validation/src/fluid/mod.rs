@@ -8,6 +8,7 @@
 
 pub mod corpus;
 mod draw;
+pub mod full_coverage;
 mod measured;
 mod mixed;
 pub mod render;
@@ -81,6 +82,8 @@ pub struct Comparison {
     pub sampled: Estimate,
     /// What it says with the long steps and the windows of a very large run.
     pub sampled_as_large: Estimate,
+    /// What it says with full coverage, in spans of a drawn length. The corpus has none.
+    pub full_coverage: Option<Estimate>,
     /// What one more packet run says, which shows how small an error can be. The corpus has none.
     pub further_packet_run: Option<Estimate>,
     #[serde(skip)]
@@ -131,6 +134,7 @@ impl Comparison {
             fluid: fluid?,
             sampled: sampled?,
             sampled_as_large: large?,
+            full_coverage: None,
             further_packet_run: None,
         })
     }
@@ -173,6 +177,7 @@ impl Comparison {
     pub fn is_contradicted(&self) -> bool {
         [self.fluid, self.sampled, self.sampled_as_large]
             .into_iter()
+            .chain(self.full_coverage)
             .any(|it| self.contradictions(it) > 0)
     }
 
@@ -234,13 +239,16 @@ fn compare(drawn: Drawn, plan: &Plan, on_run: &(dyn Fn() + Sync)) -> Result<Case
     let runs = runs.collect::<Result<Vec<_>, _>>()?;
     let (estimates, exact) = runs.split_first_chunk().expect("three runs are estimates");
     let (further, packets) = exact.split_first().expect("one packet run is compared with the rest");
+    let in_spans = full_coverage::of_small(&drawn, further)?;
     let requirements = drawn.load(Vec::new())?.requirements().to_vec();
     let figures = requirements.iter().filter_map(|requirement| {
         let key = requirement.key();
         let packets = Measured::sorted(&key, packets)?;
         let limits = limits_around(key.metric, &packets, DISTANCE_OF_LIMITS);
         let further_packet_run = Some(*further.figures.get(&key)?);
-        Some(Comparison { further_packet_run, ..Comparison::new(key, packets, limits, estimates)? })
+        let full_coverage = in_spans.figures.get(&key).copied();
+        let others = Comparison::new(key, packets, limits, estimates)?;
+        Some(Comparison { full_coverage, further_packet_run, ..others })
     });
     Ok(Case::new(drawn, figures.collect(), packets, estimates))
 }

@@ -7,10 +7,11 @@ use super::{Case, Comparison, Estimate};
 
 type Choice = fn(&Comparison) -> Option<Estimate>;
 
-const ENGINES: [(&str, Choice); 4] = [
+const ENGINES: [(&str, Choice); 5] = [
     ("fluid", |it| Some(it.fluid)),
     ("sampled", |it| Some(it.sampled)),
     ("sampled as if large", |it| Some(it.sampled_as_large)),
+    ("full coverage", |it| it.full_coverage),
     ("one more packet run", |it| it.further_packet_run),
 ];
 

@@ -28,7 +28,7 @@ const IN_ANY_RUN: f64 = 0.999;
 const WEIGHTS_OF_SPREAD: [f64; 6] = [0.0, 0.125, 0.25, 0.5, 1.0, 2.0];
 
 /// The metrics that have a width. Those of one kind share their row for any run, so that it rests on more figures.
-const KINDS: [&[Metric]; 5] = {
+pub(super) const KINDS: [&[Metric]; 5] = {
     use Metric::*;
     [
         &[
@@ -47,7 +47,7 @@ const KINDS: [&[Metric]; 5] = {
 };
 
 /// The metrics that get a row of halls. The errors of the others depend too much on the kind of load for so narrow a row.
-const OF_HALLS: &[Metric] = {
+pub(super) const OF_HALLS: &[Metric] = {
     use Metric::*;
     &[
         IterationTime,
@@ -141,6 +141,16 @@ pub fn kept(
 
 /// Returns the table of widths as CSV, given what was observed in `halls` and in `small` scenarios.
 pub fn table(halls: &[Observation], small: &[Observation]) -> String {
+    table_of(halls, small, OF_HALLS, &KINDS)
+}
+
+/// Does as [`table`], with rows of halls for the `metrics_of_halls`, and rows for any run for these `kinds` of metric.
+pub(super) fn table_of(
+    halls: &[Observation],
+    small: &[Observation],
+    metrics_of_halls: &[Metric],
+    kinds: &[&[Metric]],
+) -> String {
     // What a gap allows for needs no width. Gaps seldom bite in a hall, and an error beyond a factor of two shows when one has.
     let is_of_model = |it: &&Observation| !it.has_gap || it.errors().all(|it| it.abs() < LN_2);
     let of_halls = halls.iter().filter(is_of_model).filter(|it| it.evidence.busy_ns > 0.0);
@@ -152,7 +162,7 @@ pub fn table(halls: &[Observation], small: &[Observation]) -> String {
     let schemes = BTreeSet::from_iter(halls.iter().map(|it| it.scheme.as_str()));
     let mut rows = Vec::new();
     for engine in [Engine::Sampled, Engine::Fluid] {
-        for &metric in OF_HALLS {
+        for &metric in metrics_of_halls {
             // A scheme with enough halls gets a row of its own, which comes first.
             for &scheme in &schemes {
                 let own = of_halls.clone().filter(|it| it.scheme == scheme);
@@ -160,7 +170,7 @@ pub fn table(halls: &[Observation], small: &[Observation]) -> String {
             }
             rows.extend(row_of_halls(&chosen(of_halls.clone(), engine, &[metric])));
         }
-        for kind in KINDS {
+        for kind in kinds {
             let row = row(&chosen(of_any_run.iter(), engine, kind), IN_ANY_RUN, extended_quantile);
             rows.extend(kind.iter().filter_map(|&metric| Some(Width { metric, ..row.clone()? })));
         }

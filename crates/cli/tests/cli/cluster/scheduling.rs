@@ -21,6 +21,7 @@ background = [{ hosts = "all", bytes = "16KiB", load = 0.1, duration = "10us" }]
 const SAMPLED: &str = r#"schemes = ["dcqcn"]
 engine = "sampled"
 coverage = "100%"
+span = "500us"
 topology = { kind = "clos", hosts_per_leaf = 16, leaves = 8, spines = 8 }
 training = [{ collective = "all-to-all", ranks = 128, bytes = "32MiB", iterations = 6 }]
 "#;

@@ -66,6 +66,9 @@ pub(in crate::workload) struct Executor {
     ended: VecDeque<Task>,
     timers: SortedQueue<(Time, Timer)>,
     downtime: Downtime,
+    /// Present only in a [replay](super::Replay), where nothing is sent. It has the first message id, the iteration and
+    /// the index of each communication that has just begun.
+    begun: Option<Vec<(u64, [u32; 2])>>,
 }
 
 /// An operation that has become ready.
@@ -105,6 +108,7 @@ impl Executor {
             ended: VecDeque::new(),
             timers: SortedQueue::default(),
             downtime,
+            begun: None,
         };
         executor.schedule_iteration(job.start, job);
         executor

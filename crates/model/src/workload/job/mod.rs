@@ -11,6 +11,7 @@ mod graph;
 mod matching;
 mod numbering;
 mod program;
+mod replay;
 #[cfg(test)]
 mod tests;
 mod timeline;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub(super) use executor::{Executor, JobContext};
 pub use program::{Op, OpKind, PointToPoint, Program, ProgramError, Programs, RankProgram, Slot};
+pub use replay::{Replay, Timing};
 
 use super::storage::Writer;
 use super::{Algorithm, Communicator, CompletionStatus, Launch, Load, Plan, Storage, Stragglers};

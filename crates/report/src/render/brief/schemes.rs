@@ -42,9 +42,7 @@ fn sentences(variant: &Variant) -> String {
             "A real switch would have overflowed, as {} reached the limit",
             counted(queues_at_limit(variant), "lossless queue")
         ),
-        [0, 0, 0] if variant.measured().any(|(run, _)| !run.basis().is_packet()) => {
-            "No overflow was seen".to_owned()
-        }
+        [0, 0, 0] if variant.has_fluid_tables() => "No overflow was seen".to_owned(),
         [0, 0, 0] => "No queue overflowed".to_owned(),
         [lossless, lossy, trimmed] => {
             let deeds = [

@@ -9,6 +9,7 @@ mod table;
 
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use fabric_measure::{Figure, Metric, MetricKey, Unit};
 use fabric_model::random::Random;
@@ -17,6 +18,7 @@ use rayon::prelude::*;
 
 pub use halls::draw;
 
+use super::widths::Observation;
 use super::{Case, Comparison, Drawn, Measured, Theme, Variant, limits_around};
 use crate::Error;
 use crate::scratch::on_threads;
@@ -131,6 +133,22 @@ impl Corpus {
             Ok(Case::new(entry.drawn.clone(), figures.collect(), &runs, &estimates))
         });
         cases.collect()
+    }
+
+    /// Runs every hall that is not [refused](Self::refused) with full coverage, and returns its figures beside the stored ones.
+    pub fn observe_full_coverage(&self, work: &Work<'_>) -> Result<Vec<Observation>, Error> {
+        let (exact, done) = (Table::read(&self.table)?, AtomicUsize::new(0));
+        let observe = |entry: &Entry| {
+            let packets = self.results(&entry.exact_jobs(), &exact)?;
+            let run = Measured::of(&entry.drawn, &Variant::full_coverage(None))?;
+            let done = done.fetch_add(1, Ordering::Relaxed) + 1;
+            (work.on_progress)(done as f64 / self.entries.len() as f64);
+            Ok(super::full_coverage::observations(entry.drawn.number, &packets, run))
+        };
+        let entries = self.entries.par_iter().with_max_len(1).filter(|it| it.refusal.is_none());
+        let all =
+            on_threads(work.threads, || entries.map(observe).collect::<Result<Vec<_>, Error>>());
+        Ok(all?.concat())
     }
 
     fn results(&self, jobs: &[Job<'_>; 3], table: &Table) -> Result<[Measured; 3], Error> {

@@ -4,6 +4,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Executor, JobContext, Task};
+use crate::record::{Ending, OperationRecord, Waiting};
 use crate::workload::collective::{Completion, CompletionKind};
 use crate::workload::job::{Exchange, Job};
 use crate::workload::participants::Start;
@@ -28,6 +29,21 @@ impl Executor {
         position.expect("a rank is in its communicators")
     }
 
+    /// Returns this rank for a [replay](crate::workload::job::Replay), which must end each of [`Self::take_begun`].
+    pub fn without_network(self) -> Self {
+        Self { begun: Some(Vec::new()), ..self }
+    }
+
+    pub fn take_begun(&mut self) -> Vec<(u64, [u32; 2])> {
+        self.begun.as_mut().map(std::mem::take).unwrap_or_default()
+    }
+
+    /// Iterates over the communications that have begun and have not ended.
+    pub fn communications(&self) -> impl Iterator<Item = OperationRecord> {
+        let ending = Ending::Unfinished(Waiting::ForAck);
+        self.communications.values().map(move |it| self.record(&it.task, ending))
+    }
+
     pub(super) fn begin_communication(&mut self, mut task: Task, cx: &mut JobContext<'_>) {
         let JobContext { now, load, job, .. } = *cx;
         task.began = Some(now);
@@ -35,7 +51,10 @@ impl Executor {
         let exchange @ Exchange { ids, plan, traffic, .. } =
             &exchange.expect("it is not a computation");
         let mut writer = job.writer(load, exchange).map(Box::new);
-        let outcome = if let Some(writer) = &mut writer {
+        let outcome = if let Some(begun) = self.begun.as_mut().filter(|_| !ids.is_empty()) {
+            begun.push((ids.start, [task.iteration, task.index]));
+            None
+        } else if let Some(writer) = &mut writer {
             writer.status = task.status;
             writer.post(&job.storage, cx.ready);
             writer.outcome(&job.storage)

@@ -1,0 +1,110 @@
+//! The intervals of a run with full coverage, all of whose figures were measured on packets.
+//!
+//! Its spans inherit the fluid model's rates and phases, and have other luck than a packet run. Both show in how far the two
+//! engines drifted apart within the spans, so that drift scales a width. `fabric-bench validate intervals --full-coverage` writes
+//! the table of those widths, and `docs/full-coverage.md` gives the method.
+
+use std::sync::LazyLock;
+
+use fabric_records::{Drift, Engine, LoadKind, Seam};
+use itertools::Itertools;
+
+use super::cores::Subject;
+use super::widths::{Evidence, Width};
+use crate::{Figure, Metric, Provenance, Unit};
+
+/// The length of a span, unless the scenario gives another. The rows of halls hold for no shorter spans.
+pub const DEFAULT_SPAN_NS: u64 = 20_000_000;
+
+static WIDTHS: LazyLock<Vec<Width>> = LazyLock::new(|| Width::read(include_str!("seams.csv")));
+
+/// Returns what is added to a figure of this `metric` before its error is taken as a factor. A share can be nothing in one
+/// run and much in another, so its error is nearly a difference.
+pub fn offset_at_full_coverage(metric: Metric) -> f64 {
+    if matches!(metric.unit(), Unit::Share | Unit::Index) { 1.0 } else { 0.0 }
+}
+
+/// Returns the interval of a figure, and notes in its `source` what that rests on.
+pub(super) fn interval(subject: Subject<'_>, seams: &[Seam], source: &mut Provenance) -> [f64; 2] {
+    use Metric::*;
+    let Subject { metric, fluid: figure, run, .. } = subject;
+    (source.basis, source.evidence, source.confidence) = (Engine::Sampled, None, None);
+    if let Some(events) = events_of(metric) {
+        // What only one span has had, and not from the start of the run, may be luck or an inherited error.
+        let places = Vec::from_iter(seams.iter().positions(|it| events(it) > 0));
+        match places[..] {
+            [] => return [figure; 2],
+            _ if matches!(metric, PausedShare | PausedShareMax) => {}
+            [only] if only > 0 => return [0.0, f64::INFINITY],
+            _ if figure == 0.0 => return [0.0, f64::INFINITY],
+            _ => {}
+        }
+    }
+    match metric {
+        // A run in which a message fails or the fabric locks has no spans.
+        Undelivered | Deadlocks => return [figure; 2],
+        // Only the totals of a connection's slices are kept, whose percentiles are not those of single slices.
+        SlowdownP99 if subject.is_of_a_job() => return [0.0, f64::INFINITY],
+        _ => {}
+    }
+    let (drifts, offset) = (drifts(subject, seams), offset_at_full_coverage(metric));
+    let sum = |part: fn(&Drift) -> u64| drifts.iter().map(|it| part(it) as f64).sum::<f64>();
+    let evidence = Evidence {
+        core: core(subject, &drifts).map(|end| Figure(end + offset)),
+        network_share: subject.network_share(),
+        spread: libm::log1p(
+            sum(|it| it.apart_ns) / sum(|it| it.fluid_ns.min(it.packets_ns)).max(1.0),
+        ),
+        is_tested: true,
+        // A row of halls needs a busy time, which a share of background traffic has too.
+        busy_ns: subject.busy_ns().max(offset),
+    };
+    let lengths =
+        seams.iter().rev().skip(1).tuple_windows().map(|(b, a)| b.at_ns.abs_diff(a.at_ns));
+    let is_usual = lengths.chain([seams[0].at_ns]).all(|it| it >= DEFAULT_SPAN_NS);
+    let like = run.estimation.as_deref().filter(|_| is_usual);
+    let width =
+        Width::among(&WIDTHS, (Engine::Sampled, subject.metric_of_width()), evidence.busy_ns, like);
+    (source.evidence, source.confidence) = (Some(evidence), width.map(|it| it.confidence));
+    let [low, high] =
+        width.map_or([0.0, f64::INFINITY], |it| evidence.ends(it).map(|end| end - offset));
+    let is_at_most_one = matches!(metric, PausedShare | PausedShareMax | Fairness | FairnessMin);
+    [low.max(0.0), if is_at_most_one { high.min(figure.max(1.0)) } else { high }]
+}
+
+/// If a figure of this `metric` is zero without some kind of event, returns what tells whether a span had any.
+fn events_of(metric: Metric) -> Option<fn(&Seam) -> u64> {
+    use Metric::*;
+    Some(match metric {
+        Overflow => |it| it.overflow,
+        Drops => |it| it.drops,
+        TrimmedPackets => |it| it.trimmed_packets,
+        PauseFrames | LongestPause | PausedShare | PausedShareMax => |it| it.longest_pause_ns,
+        _ => return None,
+    })
+}
+
+/// Returns the drifts of the traffic that a figure is about.
+fn drifts<'a>(subject: Subject<'a>, seams: &'a [Seam]) -> Vec<&'a Drift> {
+    let mut tags = Vec::from_iter(subject.tag.into_iter().chain([""]));
+    for load in subject.loads().filter(|it| subject.tag == Some(&it.tag)) {
+        if let LoadKind::Job { tags: own, .. } = &load.kind {
+            tags.extend(own.iter().map(String::as_str));
+        }
+    }
+    let all = seams.iter().flat_map(|it| &it.drifts);
+    let own = all.filter(|(tag, _)| subject.tag.is_none() || tags.contains(&tag.as_str()));
+    own.map(|(_, drift)| drift).collect()
+}
+
+/// Returns what the run itself leaves open of a figure.
+fn core(subject: Subject<'_>, drifts: &[&Drift]) -> [f64; 2] {
+    let figure = subject.fluid;
+    // Each span begins at the fluid model's time, so the time of a delivery lacks the lags of what that waited for.
+    let waits = subject.metric == Metric::LastDelivery
+        && !subject.loads().any(|it| it.kind == LoadKind::Reads && subject.tag.is_some());
+    let lags = || drifts.iter().filter(|_| waits).map(|it| it.lag_ns as f64);
+    let [early, late] =
+        [f64::min, f64::max].map(|side| lags().map(|it| side(it, 0.0)).sum::<f64>());
+    subject.core(figure, [figure + early, figure + late], false)
+}

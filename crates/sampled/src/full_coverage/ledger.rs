@@ -1,0 +1,268 @@
+//! What one engine has done with the load since a hand-over. Both engines are measured by this same code.
+
+use fabric_model::Fabric;
+use fabric_model::hand_over::HandOver;
+use fabric_model::ids::{MessageId, NodeId, QpId, TagId};
+use fabric_model::record::{Ending, Event, OperationRecord, Posting, Record, Slices, WatchdogStep};
+use fabric_model::units::Time;
+use fabric_model::workload::job::OpKind;
+use fabric_model::workload::{LoadKind, Message};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::units::{Unit, Units};
+
+/// An acknowledged message that is no slice, and so keeps its row.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Sent {
+    pub unit: Unit,
+    pub src: NodeId,
+    pub message: Message,
+    pub posting: Posting,
+    pub delivered: Time,
+    pub acked: Time,
+    /// When its scheme first slowed it down, if it did.
+    pub backed_off: Option<Time>,
+}
+
+/// How far one unit has come.
+#[derive(Clone, Copy)]
+pub(super) struct Work {
+    pub tag: TagId,
+    /// The payload that has crossed the network since the hand-over.
+    pub bytes: i64,
+    /// When a host first worked on it, and when its first message was posted. Neither is before the hand-over.
+    pub began: Time,
+    pub posted: Time,
+    /// When its last message so far was delivered.
+    pub delivered: Time,
+    pub is_under_way: bool,
+    /// For a collective or a send of a job, when the last rank so far began it, and how many ranks have.
+    pub last_start: Time,
+    pub ranks: usize,
+}
+
+/// The units that an engine has worked on, at one instant.
+pub(super) struct Progress {
+    pub now: Time,
+    pub units: FxHashMap<Unit, Work>,
+}
+
+/// The slices of one collective on one connection.
+#[derive(Default)]
+pub(super) struct Carried {
+    pub slices: Option<Slices>,
+    pub delivered: Time,
+}
+
+pub(super) struct Ledger<'a> {
+    fabric: &'a Fabric,
+    from: Time,
+    finder: Units<'a>,
+    units: FxHashMap<Unit, Work>,
+    /// The payload that had arrived before the hand-over, and that later records count.
+    inherited: FxHashMap<Unit, i64>,
+    /// When each message that has not ended was delivered, and when it was slowed down.
+    times: FxHashMap<MessageId, [Option<Time>; 2]>,
+    pub messages: FxHashMap<MessageId, Sent>,
+    /// By the first id of the collective, the sender and the QP.
+    pub carried: FxHashMap<(u64, NodeId, QpId), Carried>,
+    /// The communications of jobs that have ended, with the time at which they did.
+    pub operations: FxHashMap<[u32; 4], (OperationRecord, Time)>,
+    /// Whether a message or an operation has failed, or a pause has outlasted its bound.
+    pub has_failure: bool,
+}
+
+impl Work {
+    const NONE: Self = Self {
+        tag: TagId(0),
+        bytes: 0,
+        began: Time::NEVER,
+        posted: Time::NEVER,
+        delivered: Time::ZERO,
+        is_under_way: false,
+        last_start: Time::ZERO,
+        ranks: 0,
+    };
+
+    fn post(&mut self, tag: TagId, at: Time) {
+        (self.tag, self.began, self.posted) = (tag, self.began.min(at), self.posted.min(at));
+    }
+
+    fn begin(&mut self, operation: &OperationRecord) {
+        self.last_start = self.last_start.max(operation.began.unwrap_or_default());
+        self.ranks += 1;
+    }
+}
+
+impl<'a> Ledger<'a> {
+    /// `pending` are the records of slices that have ended before the `start`, and that later records count again.
+    pub fn new(fabric: &'a Fabric, start: &HandOver, pending: &[Record]) -> Self {
+        let (units, inherited, times, messages, carried, operations) = Default::default();
+        let mut ledger = Self {
+            fabric,
+            from: start.now,
+            finder: Units::new(&fabric.loads),
+            units,
+            inherited,
+            times,
+            messages,
+            carried,
+            operations,
+            has_failure: false,
+        };
+        for (unit, work) in ledger.progress(start, pending).units {
+            ledger.inherited.insert(unit, work.bytes);
+            if work.is_under_way {
+                let Work { tag, began, posted, .. } = work;
+                ledger.units.insert(unit, Work { tag, began, posted, ..Work::NONE });
+            }
+        }
+        ledger
+    }
+
+    fn work(&mut self, unit: Unit) -> &mut Work {
+        self.units.entry(unit).or_insert(Work::NONE)
+    }
+
+    pub fn add(&mut self, &Record { at, node, ref event }: &Record) {
+        match *event {
+            Event::Delivered { id, src, qp, .. } => match self.finder.of(id) {
+                Unit::Collective(first_id) => {
+                    self.carried.entry((first_id, src, qp)).or_default().delivered = at;
+                }
+                _ => self.times.entry(id).or_default()[0] = Some(at),
+            },
+            Event::Ended { message, posting: Some(posting), ending: Ending::Acked } => {
+                match self.finder.of(message.id) {
+                    Unit::Collective(_) => {
+                        let slices = Slices::one(message, posting, posting.start, Time::ZERO, at);
+                        self.add_slices(node, &slices);
+                    }
+                    unit => self.add_message(unit, (node, message), posting, at),
+                }
+            }
+            Event::SlicesEnded(ref slices) => self.add_slices(node, slices),
+            Event::Held { id, since } => self.begin(id, since),
+            Event::Cleared { first, .. } => self.begin(first, at),
+            Event::BackedOff { id, .. } if !matches!(self.finder.of(id), Unit::Collective(_)) => {
+                self.times.entry(id).or_default()[1] = Some(at);
+            }
+            Event::OperationEnded(ref operation) if operation.ending == Ending::Acked => {
+                if let Some(unit) = self.unit_of(operation) {
+                    self.operations.insert(operation.key(), (**operation, at));
+                    self.work(unit).begin(operation);
+                }
+            }
+            Event::Ended { .. }
+            | Event::OperationEnded(_)
+            | Event::WatchdogActed { step: WatchdogStep::Overrun, .. } => self.has_failure = true,
+            _ => {}
+        }
+    }
+
+    /// Returns the unit of an `operation`, unless that sends nothing.
+    pub fn unit_of(&mut self, operation: &OperationRecord) -> Option<Unit> {
+        let OperationRecord { rank, iteration, index, .. } = *operation;
+        let load = &self.fabric.loads[operation.load as usize];
+        let LoadKind::Job(job) = &load.kind else { return None };
+        if matches!(job.programs().of(rank).ops[index as usize].kind, OpKind::Compute { .. }) {
+            return None;
+        }
+        let ids = job.ids_of(load, iteration, rank, index).filter(|it| !it.is_empty())?;
+        Some(self.finder.of(MessageId(ids.start)))
+    }
+
+    fn begin(&mut self, id: MessageId, at: Time) {
+        let (unit, at) = (self.finder.of(id), at.max(self.from));
+        let work = self.work(unit);
+        work.began = work.began.min(at);
+    }
+
+    fn add_message(
+        &mut self,
+        unit: Unit,
+        (src, message): (NodeId, Message),
+        posting: Posting,
+        acked: Time,
+    ) {
+        let [delivered, backed_off] = self.times.remove(&message.id).unwrap_or_default();
+        let delivered = delivered.unwrap_or(self.from);
+        let sent = Sent { unit, src, message, posting, delivered, acked, backed_off };
+        self.messages.insert(message.id, sent);
+        if !self.fabric.topology.share_domain(src, message.dst) {
+            let (posted, work) = (posting.start.max(self.from), self.work(unit));
+            work.post(message.tag, posted);
+            work.bytes += message.bytes.0 as i64;
+            work.delivered = work.delivered.max(delivered);
+        }
+    }
+
+    fn add_slices(&mut self, src: NodeId, slices: &Slices) {
+        let (unit @ Unit::Collective(first_id), from) =
+            (self.finder.of(slices.first.id), self.from)
+        else {
+            return;
+        };
+        let is_local = self.fabric.topology.share_domain(src, slices.first.dst);
+        let bytes = if is_local { 0 } else { slices.first.bytes.0 as i64 };
+        if slices.acked < from {
+            *self.inherited.entry(unit).or_default() -= bytes;
+            return;
+        }
+        let carried = self.carried.entry((first_id, src, slices.posting.qp)).or_default();
+        carried.delivered = carried.delivered.max(slices.delivered);
+        match &mut carried.slices {
+            Some(earlier) => earlier.add(slices),
+            None => carried.slices = Some(*slices),
+        }
+        let (delivered, work) = (carried.delivered.max(from), self.work(unit));
+        work.post(slices.first.tag, slices.posting.start.max(from));
+        work.began = work.began.min(slices.began.max(from));
+        work.bytes += bytes;
+        work.delivered = work.delivered.max(delivered);
+    }
+
+    /// Returns how far each unit has come, now that the engine is in this `state` and has these `pending` records.
+    pub fn progress(&mut self, state: &HandOver, pending: &[Record]) -> Progress {
+        let (mut units, from) = (self.units.clone(), self.from);
+        for host in &state.hosts {
+            for (first_id, tag) in host.runner.workload().collectives_under_way() {
+                let work = units.entry(Unit::Collective(first_id)).or_insert(Work::NONE);
+                (work.tag, work.is_under_way) = (tag, true);
+            }
+            for operation in host.runner.workload().communications_under_way() {
+                if let Some(unit) = self.unit_of(&operation) {
+                    units.entry(unit).or_insert(Work::NONE).begin(&operation);
+                }
+            }
+            for under_way in host.qps.iter().flat_map(|qp| &qp.messages) {
+                let Message { id, tag, .. } = under_way.message.message;
+                if !id.is_clear_to_send() {
+                    let work = units.entry(self.finder.of(id)).or_insert(Work::NONE);
+                    work.post(tag, under_way.posted_at.max(from));
+                    work.bytes += under_way.arrived.0 as i64;
+                    work.is_under_way = true;
+                }
+            }
+        }
+        let mut earlier = Vec::new();
+        for record in pending {
+            let Event::SlicesEnded(slices) = &record.event else { continue };
+            let (unit, bytes) = (self.finder.of(slices.first.id), slices.first.bytes.0 as i64);
+            if slices.acked < from && state.now > from {
+                earlier.push((unit, -bytes));
+            } else {
+                let work = units.entry(unit).or_insert(Work::NONE);
+                work.post(slices.first.tag, slices.posting.start.max(from));
+                work.began = work.began.min(slices.began.max(from));
+                work.bytes += bytes;
+                work.delivered = work.delivered.max(slices.delivered);
+            }
+        }
+        for (unit, bytes) in self.inherited.iter().map(|(&unit, &it)| (unit, it)).chain(earlier) {
+            units.entry(unit).and_modify(|work| work.bytes -= bytes);
+        }
+        Progress { now: state.now, units }
+    }
+}

@@ -1,0 +1,102 @@
+//! A sampled run with full coverage, in which long *spans* of packets hold all the traffic.
+//!
+//! 1. The `pass` runs the fluid model only to find the state from which each span starts, where the `plan` says.
+//! 2. Each span is a `task` that any worker can do. It overlaps the one before it while it warms up, and goes on until it has
+//!    done all that the fluid model did before the next. A `ledger` of each engine shows that, for all the `units` of the load.
+//! 3. Its `output` has the records of that part of the load, its `counters`, and the `drift` between the engines.
+//! 4. The pass has the outputs joined in order (`stitch`), and gives them to the recorder as one run's records.
+//!
+//! If the engines diverge in a span, no later one can be trusted. The run then has packets from start to end.
+
+mod counters;
+mod drift;
+mod ledger;
+mod output;
+mod pass;
+mod plan;
+mod stitch;
+mod task;
+mod units;
+
+use std::time::Instant;
+
+use fabric_engine::{Attempts, Checkpoints, CoreShare, ModelRun, RunOutput};
+use fabric_measure::Loads;
+use fabric_records::{Status, Summary};
+
+pub(crate) use plan::Bounds;
+pub(crate) use task::{Outcome, run_span};
+
+use crate::budget::Budget;
+use crate::sampler::{Means, Sampler};
+use crate::{Error, Simulation};
+use pass::{SpanPass, Stop};
+
+/// Runs a `simulation` into the run folder `output`, and returns the run's final summary.
+pub(crate) fn run(
+    simulation: &Simulation<'_>,
+    budget: Budget,
+    cores: CoreShare,
+    mut output: RunOutput,
+) -> Result<Summary, Error> {
+    let Simulation { experiment, placement, control, checkpoints, observer, .. } = *simulation;
+    // A checkpoint of packets has a key of its own, which also tells a resumed run that its spans have diverged.
+    let key = &checkpoints.map(|it| format!("{} with packets", it.key)).unwrap_or_default();
+    let checkpoints = checkpoints.map(|it| Checkpoints { key, ..it });
+    let has_diverged = checkpoints.is_some_and(|it| it.has_any());
+    if !has_diverged && pass::has_several_spans(experiment, budget, &cores, control) {
+        if let Some(summary) = in_spans(simulation, budget, cores.clone(), &mut output)? {
+            output.writer.finish(&summary)?;
+            return Ok(summary);
+        }
+        output.writer.restart()?;
+    }
+    cores.limit_to(fabric_engine::useful_threads(&experiment.fabric.topology));
+    Ok(Attempts { experiment, placement, checkpoints, control, observer }.run(output)?)
+}
+
+/// Fills the tables of `output` and returns the run's summary, unless the engines diverge.
+fn in_spans(
+    simulation: &Simulation<'_>,
+    budget: Budget,
+    cores: CoreShare,
+    output: &mut RunOutput,
+) -> Result<Option<Summary>, Error> {
+    let Simulation { experiment, control, checkpoints, observer, .. } = *simulation;
+    let (started, initial) = (Instant::now(), output.summary.clone());
+    let means = &Means {
+        experiment,
+        executor: simulation.executor.inspect(|it| it.pass_has_begun()),
+        checkpoints: None,
+        memory: Some(budget.memory),
+        should_stop: control.should_stop,
+        is_over: false.into(),
+    };
+    let loads = &Loads::of(&initial);
+    std::thread::scope(|scope| {
+        let threads = cores.cores();
+        let sampler = Sampler::new(scope, means, cores);
+        let mut pass = SpanPass::new((experiment, loads), budget, sampler, control)?;
+        // No span keeps the records of paths, so they are traced from the hash.
+        output.summary.path_records = None;
+        let summary = ModelRun { experiment, threads, control, checkpoints, observer }
+            .record(&mut pass, output);
+        output.summary.path_records = initial.path_records;
+        let mut summary = match (summary?, pass.stop.take()) {
+            (_, Some(Stop::Diverged)) => return Ok(None),
+            (_, Some(Stop::Failed(Error::Engine(fabric_engine::Error::InvariantViolated(it))))) => {
+                output.writer.restart()?;
+                let reason = Some(Summary::INVARIANT_VIOLATED.to_owned());
+                Summary { reason, diagnosis: vec![it], ..initial.clone() }
+            }
+            (_, Some(Stop::Failed(error))) => return Err(error),
+            (summary, None) if summary.status == Status::Finished => pass.complete(summary),
+            (summary, None) => summary,
+        };
+        summary.sampling.get_or_insert_default();
+        summary.wall_seconds += started.elapsed().as_secs_f64();
+        summary.placement =
+            fabric_measure::phrases::counted(pass.sampler.most_cores as u64, "thread");
+        Ok(Some(summary))
+    })
+}

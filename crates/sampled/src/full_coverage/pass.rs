@@ -1,0 +1,392 @@
+//! The run's own thread. It goes ahead with the fluid model, starts the spans, and hands their records to the recorder.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use fabric_engine::{CoreShare, NetworkModel, RunControl};
+use fabric_fluid::{Fluid, State};
+use fabric_measure::Loads;
+use fabric_model::record::{Ending, Event, Record};
+use fabric_model::units::{Duration, Time};
+use fabric_model::{Experiment, ProgressCounters};
+use fabric_records::{SampledWindow, Sampling, Summary};
+use serde_bytes::Bytes;
+
+use super::output::Output;
+use super::plan::{Bounds, GRAIN, Plan};
+use super::stitch::Stitcher;
+use super::task::Outcome;
+use crate::Error;
+use crate::budget::Budget;
+use crate::effort::PassEffort;
+use crate::gaps::{self, Evidence, ExposureMeter, Usage};
+use crate::sample::{Sample, Window};
+use crate::sampler::Sampler;
+use crate::span::Span;
+use crate::survey::Survey;
+use crate::task::WindowTask;
+
+const PURPOSE: &str = "full coverage";
+
+/// The pass waits while the states of the spans that have not ended take this much memory.
+const MAX_BYTES_OF_STATES: usize = 2 << 30;
+
+/// Each slot takes a barrier of all threads, and has at most so many of the [`GRAIN`].
+const MAX_GRAINS_PER_SLOT: u64 = 5;
+
+/// Why the pass has ended early.
+pub(super) enum Stop {
+    /// See [`Outcome::Diverged`].
+    Diverged,
+    Failed(Error),
+}
+
+/// A hand-over, with all that the pass needs to go on from there.
+#[derive(Clone, Default)]
+struct Start {
+    at: Time,
+    /// The packed state of the fluid model. It is empty at the start of the run, and once the span has ended.
+    state: Arc<[u8]>,
+    exposure: Vec<u8>,
+}
+
+/// The fluid model, cut into spans.
+struct Cutter<'a> {
+    fluid: Fluid<'a>,
+    plan: Plan,
+    survey: Survey,
+    stop_time: Time,
+}
+
+pub(super) struct SpanPass<'scope, 'a> {
+    experiment: &'a Experiment,
+    loads: &'a Loads<'a>,
+    budget: Budget,
+    control: &'a RunControl<'a>,
+    /// It is `None` once the fluid model has ended, and has left its `usage`.
+    cutter: Option<Cutter<'a>>,
+    usage: Option<(Usage, Survey)>,
+    exposure: Option<ExposureMeter<'a>>,
+    /// The start of the span whose end the fluid model has yet to reach.
+    open: Start,
+    /// The latest start that still had its state when its span was joined. A resumed run goes on from there.
+    restart: Start,
+    /// The spans that have been started and not joined, each with its transmissions in the fluid model.
+    started: VecDeque<(Start, Window, f64)>,
+    /// The samples of the others, without their outputs, and the sum of their transmissions.
+    joined: (Vec<Sample>, f64),
+    stitcher: Stitcher,
+    pub sampler: Sampler<'scope, 'a>,
+    pub stop: Option<Stop>,
+}
+
+/// A checkpoint. Its last samples are those that have not been joined.
+type Saved<'a> = ((Time, &'a [u8], &'a [u8]), Survey, (Vec<Sample>, f64), Vec<Sample>, Stitcher);
+
+impl<'a> Cutter<'a> {
+    fn new(experiment: &'a Experiment, fluid: Fluid<'a>, budget: Budget) -> Self {
+        let (fabric, mut survey) = (&experiment.fabric, Survey::default());
+        survey.step = fluid.step();
+        Self {
+            fluid,
+            plan: Plan::of(fabric, budget),
+            survey,
+            stop_time: fabric.settings.stop_time(),
+        }
+    }
+
+    fn has_ended(&self) -> bool {
+        self.fluid.is_idle() || self.fluid.now() >= self.stop_time
+    }
+
+    /// Takes one slot, and returns whether the span that began `from` then ends there.
+    fn advance(&mut self, from: Time, threads: usize, records: &mut Vec<Record>) -> bool {
+        let Self { fluid, plan, survey, .. } = self;
+        let begins = fluid.next_event().min(self.stop_time).max(fluid.now());
+        let slot = plan.overlap.min(GRAIN * MAX_GRAINS_PER_SLOT);
+        let signals = fluid.advance(begins.next_multiple(slot), threads, records);
+        let now = fluid.now();
+        survey.add_slot(Span { from: begins, until: now }, signals);
+        let transmissions = survey.transmissions_in(Span { from, until: now });
+        plan.is_enough(now - from, transmissions) && !self.has_ended()
+    }
+}
+
+/// Returns whether the fluid model reaches a seam. If the run has a time limit, it must also end before that.
+pub(super) fn has_several_spans(
+    experiment: &Experiment,
+    budget: Budget,
+    cores: &CoreShare,
+    control: &RunControl<'_>,
+) -> bool {
+    // The pass reports a refusal or a cancellation.
+    let Ok(fluid) = Fluid::new(experiment) else { return true };
+    let (mut cutter, mut has_seam) = (Cutter::new(experiment, fluid, budget), false);
+    while !cutter.has_ended() {
+        has_seam |= cutter.advance(Time::ZERO, cores.cores(), &mut Vec::new());
+        if (has_seam && cutter.stop_time == Time::NEVER)
+            || control.should_stop.load(Ordering::Relaxed)
+        {
+            return true;
+        }
+    }
+    has_seam && cutter.fluid.is_idle()
+}
+
+impl<'scope, 'a> SpanPass<'scope, 'a> {
+    pub fn new(
+        (experiment, loads): (&'a Experiment, &'a Loads<'a>),
+        budget: Budget,
+        sampler: Sampler<'scope, 'a>,
+        control: &'a RunControl<'a>,
+    ) -> Result<Self, Error> {
+        let fluid = Fluid::new(experiment)?;
+        sampler.cores.expect(PassEffort::of(experiment, &fluid).seconds());
+        Ok(Self {
+            experiment,
+            loads,
+            budget,
+            control,
+            cutter: Some(Cutter::new(experiment, fluid, budget)),
+            usage: None,
+            exposure: ExposureMeter::of(experiment),
+            open: Start::default(),
+            restart: Start::default(),
+            started: VecDeque::new(),
+            joined: Default::default(),
+            stitcher: Stitcher::default(),
+            sampler,
+            stop: None,
+        })
+    }
+
+    /// Takes one slot of the fluid model, and starts the span that ends with it.
+    fn go_ahead(&mut self, mut cutter: Cutter<'a>) {
+        let (threads, mut records) = (self.sampler.cores.cores(), Vec::new());
+        let is_at_seam = cutter.advance(self.open.at, threads, &mut records);
+        let Cutter { fluid, survey, .. } = &cutter;
+        self.sampler
+            .cores
+            .set_progress((survey.transmissions() / self.budget.transmissions).min(1.0));
+        if let Some(meter) = &mut self.exposure {
+            meter.add(&records, Some(fluid), self.loads);
+        }
+        if records.iter().any(|it| matches!(it.event, Event::Ended { ending: Ending::Failed, .. }))
+        {
+            self.stop = Some(Stop::Diverged);
+        }
+        if is_at_seam || cutter.has_ended() {
+            let next = is_at_seam.then(|| Start {
+                at: fluid.now(),
+                state: fluid.state().pack(threads).into(),
+                exposure: postcard::to_stdvec(&self.exposure.as_ref().map(|it| &it.exposure))
+                    .expect("it is plain data"),
+            });
+            self.start_span(&cutter, next);
+        }
+        match cutter.has_ended() {
+            true => self.end_fluid_model(cutter),
+            false => self.cutter = Some(cutter),
+        }
+    }
+
+    /// Starts the open span, unless an earlier attempt has joined it, and opens the `next`.
+    fn start_span(&mut self, Cutter { fluid, plan, survey, .. }: &Cutter<'a>, next: Option<Start>) {
+        let (from, overlap) = (self.open.at, plan.overlap);
+        let bounds = Some(Bounds { from, next: next.as_ref().map(|it| it.at), overlap });
+        let start = std::mem::replace(&mut self.open, next.unwrap_or_default());
+        if self.joined.0.last().is_some_and(|it| it.window.span.from >= from) {
+            return;
+        }
+        let span = Span { from, until: fluid.now() };
+        let (window, transmissions) =
+            (Window { span, purpose: PURPOSE.to_owned() }, survey.transmissions_in(span));
+        self.sampler.add(WindowTask {
+            start: start.state.clone(),
+            window: window.clone(),
+            required_tags: Vec::new(),
+            cost: self.budget.work_of_window(transmissions),
+            share: 1.0,
+            bounds,
+        });
+        self.started.push_back((start, window, transmissions));
+    }
+
+    fn end_fluid_model(&mut self, Cutter { fluid, survey, .. }: Cutter<'a>) {
+        if fluid.progress().busy_hosts > 0 {
+            self.stop = Some(Stop::Diverged);
+        }
+        if let Some(meter) = &mut self.exposure {
+            meter.add(&fluid.pending_records(), Some(&fluid), self.loads);
+        }
+        let (observed, end, mut totals) = (fluid.observations(), fluid.now(), Vec::new());
+        fluid.finish(&mut totals);
+        self.usage = Some((Usage::of(observed, &totals, end, &self.experiment.fabric), survey));
+        self.sampler.end_pass();
+    }
+
+    /// Appends the records of the first span that has not been joined, and returns whether it had ended.
+    fn join_next(&mut self, records: &mut Vec<Record>) -> bool {
+        let (samples, first) = (&mut self.sampler.samples, self.started.front());
+        let place =
+            first.and_then(|(_, window, _)| samples.iter().position(|it| it.window == *window));
+        let Some(mut sample) = place.map(|it| samples.swap_remove(it)) else { return false };
+        let (start, _, transmissions) = self.started.pop_front().expect("it has been found");
+        let output = match sample.packets.of_span.take() {
+            Some(Outcome::Output(packed)) => Output::unpack(&packed),
+            _ => None,
+        };
+        match output {
+            Some(output) => self.stitcher.add(output, start.at, &self.experiment.fabric, records),
+            None => self.stop = Some(Stop::Diverged),
+        }
+        self.joined.0.push(sample);
+        self.joined.1 += transmissions;
+        if !start.state.is_empty() {
+            self.restart = start;
+        }
+        true
+    }
+
+    /// Drops the states that no span needs any more, and returns whether there is room for another.
+    fn has_room(&mut self) -> bool {
+        for (start, window, _) in self.started.iter_mut().skip(1) {
+            if self.sampler.sample_of(window).is_some() {
+                start.state = Arc::default();
+            }
+        }
+        self.started.iter().map(|it| it.0.state.len()).sum::<usize>() < MAX_BYTES_OF_STATES
+    }
+
+    /// Adds what the spans have shown to the `summary` of a run that has finished.
+    pub fn complete(&mut self, mut summary: Summary) -> Summary {
+        let (samples, seams) = (&self.joined.0, std::mem::take(&mut self.stitcher.seams));
+        let (usage, survey) = self.usage.as_mut().expect("the fluid model has ended");
+        usage.longest_pause = Duration::from_nanos(summary.pause.longest_ns);
+        let evidence = Evidence {
+            experiment: self.experiment,
+            usage,
+            meter: self.exposure.as_ref(),
+            waiting: &BTreeMap::new(),
+            survey: Some(survey),
+            samples: &Vec::from_iter(samples),
+        };
+        let estimation = gaps::at_full_coverage(&evidence, samples[0].window.span.until);
+        let mut broken_promises = BTreeMap::<u8, BTreeSet<String>>::new();
+        for (promise, way) in samples.iter().flat_map(|it| &it.packets.broken_promises) {
+            broken_promises.entry(*promise).or_default().insert(way.clone());
+        }
+        let listed = |Sample { window, packets, .. }: &Sample| SampledWindow {
+            from_ns: window.span.from.as_nanos(),
+            until_ns: window.span.until.as_nanos(),
+            purpose: window.purpose.clone(),
+            link_transmissions: packets.transmissions,
+        };
+        let sampling = Sampling {
+            coverage: 1.0,
+            windows: samples.iter().map(listed).collect(),
+            broken_promises: broken_promises.into_iter().collect(),
+            seams,
+            late_ns: self.stitcher.late_ns(),
+            ..Sampling::default()
+        };
+        // Each span has checked its own deliveries. The recorder has seen only their totals.
+        summary.condensed.iter_mut().for_each(|it| it.violations.clear());
+        let hashed = postcard::to_stdvec(&(&summary.digest, &sampling)).expect("it is plain data");
+        Summary {
+            digest: Some(blake3::hash(&hashed).to_string()),
+            sampling: Some(Box::new(sampling)),
+            estimation: Some(Box::new(estimation)),
+            ..summary
+        }
+    }
+}
+
+impl NetworkModel for SpanPass<'_, '_> {
+    fn advance(&mut self, records: &mut Vec<Record>) -> bool {
+        self.sampler.poll();
+        let mut has_more = true;
+        let has_diverged = |it: &Sample| it.packets.of_span == Some(Outcome::Diverged);
+        if let Some(error) = self.sampler.failure.take() {
+            self.stop = Some(Stop::Failed(error));
+        } else if self.sampler.samples.iter().any(has_diverged) {
+            self.stop = Some(Stop::Diverged);
+        } else if self.join_next(records) {
+            // The recorder takes one span at a time.
+        } else if self.has_room()
+            && let Some(cutter) = self.cutter.take()
+        {
+            self.go_ahead(cutter);
+        } else if self.started.is_empty() {
+            has_more = self.stitcher.replay_jobs(&self.experiment.fabric, records);
+        } else {
+            let (done, control) = (self.share_done(), self.control);
+            self.sampler.wait_for_one_with(&|| (control.on_progress)(done));
+        }
+        if self.now() >= self.experiment.fabric.settings.stop_time() {
+            self.stop = Some(Stop::Diverged);
+        }
+        has_more && self.stop.is_none()
+    }
+
+    fn keeps_time_order(&self) -> bool {
+        false
+    }
+
+    fn now(&self) -> Time {
+        self.stitcher.now
+    }
+
+    fn progress(&self) -> ProgressCounters {
+        ProgressCounters { transmissions: self.stitcher.transmissions, ..Default::default() }
+    }
+
+    fn share_done(&self) -> f64 {
+        let ended = self.started.iter().filter(|it| self.sampler.sample_of(&it.1).is_some());
+        let all = self.usage.as_ref().map_or(self.budget.transmissions, |it| it.1.transmissions());
+        ((self.joined.1 + ended.map(|it| it.2).sum::<f64>()) / all.max(1.0)).min(1.0)
+    }
+
+    fn save(&self) -> Vec<u8> {
+        let Start { at, state, exposure } = &self.restart;
+        let survey = self.cutter.as_ref().map(|it| &it.survey);
+        let survey = survey.or(self.usage.as_ref().map(|it| &it.1)).expect("one of them has it");
+        let start = (at, Bytes::new(state), Bytes::new(exposure));
+        postcard::to_stdvec(&(start, survey, &self.joined, &self.sampler.samples, &self.stitcher))
+            .expect("it is plain data")
+    }
+
+    fn is_about_to_shrink(&self) -> bool {
+        false
+    }
+
+    fn restore(&mut self, saved: &[u8]) -> bool {
+        let Ok(((at, state, exposure), mut survey, joined, samples, stitcher)) =
+            postcard::from_bytes::<Saved<'_>>(saved)
+        else {
+            return false;
+        };
+        if !state.is_empty() {
+            let unpacked = State::unpack(state, self.sampler.cores.cores());
+            let fluid = unpacked.and_then(|it| Fluid::from_state(self.experiment, it).ok());
+            let Some((fluid, found)) = fluid.zip(postcard::from_bytes(exposure).ok()) else {
+                return false;
+            };
+            if let (Some(meter), Some(found)) = (&mut self.exposure, found) {
+                meter.exposure = found;
+            }
+            survey.slots.retain(|it| it.span.until <= at);
+            self.cutter =
+                Some(Cutter { survey, ..Cutter::new(self.experiment, fluid, self.budget) });
+        }
+        self.restart = Start { at, state: state.into(), exposure: exposure.to_vec() };
+        (self.open, self.joined, self.stitcher) = (self.restart.clone(), joined, stitcher);
+        self.sampler.restore(samples);
+        true
+    }
+
+    fn finish(&mut self, records: &mut Vec<Record>) {
+        records.extend(std::mem::take(&mut self.stitcher.counters).into_records(self.now()));
+    }
+}

@@ -1,0 +1,245 @@
+//! Runs with full coverage, in which spans of packets hold all the traffic.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use fabric_engine::{
+    CheckpointFolder, Checkpoints, CoreShare, RunControl, WindowEvent, run_window,
+};
+use fabric_fluid::Fluid;
+use fabric_measure::{Metric, MetricKey};
+use fabric_model::record::{Event, OperationRecord, Record};
+use fabric_model::units::Time;
+use fabric_model::workload::LoadKind;
+use fabric_model::workload::job::{Replay, Timing};
+use fabric_records::{Engine, Summary};
+use fabric_sampled::{Error, Sample, WindowExecutor, WindowTask};
+
+use crate::experiment;
+use crate::runs::{Means, Outcome, Worker, run};
+
+const FULL: [&str; 3] = ["engine=sampled", "coverage=100%", "span=3ms"];
+
+/// Two iterations of a pipeline with stragglers, whose gradients and checkpoints outlast a span.
+const JOB: [&str; 6] = [
+    "training=[]",
+    "reads=[]",
+    "background=[]",
+    "requirements={ iteration_time = 'under 1s' }",
+    "storage={ hosts = 4 }",
+    "jobs=[{ ranks = 16, placement = 'random', iterations = 2, model = { parameters = 0.04e9, layers = 4, hidden = 1024, \
+     sequence = 1024 }, parallelism = { pipeline = 2, micro_batches = 4 }, compute = { forward = '500us' }, \
+     stragglers = { ranks = 2, jitter = '2ms' }, checkpoint = { blocking = true, bytes = '100MB' } }]",
+];
+
+/// A sprayed ring that loses packets to a fault after the first span, and waits for their timeout.
+fn with_timeout(rto: &str) -> Vec<&str> {
+    vec![
+        "requirements.read_p99=any",
+        "background=[]",
+        "reads=[]",
+        "training=[{ ranks = 32, placement = 'random', bytes = '16MiB', iterations = 3 }]",
+        "faults=[{ kind = 'link_down', a = 'leaf-0', b = 'spine-0', at = '4500us' }]",
+        "routing.balance=adaptive-packet",
+        "nic.recovery=selective-repeat",
+        rto,
+    ]
+}
+
+fn exact_and_full(sets: &[&str]) -> [Outcome; 2] {
+    [sets, &[sets, &FULL].concat()].map(|it| run(it, &Means::default()))
+}
+
+/// Checks that each figure of a `full` run is within its share of the range of three packet runs whose switches differ by
+/// 1 ns, and that its interval meets that range.
+fn assert_near(full: &Outcome, sets: &[&str], shares: &[(Metric, f64)]) {
+    let latencies = ["switch.latency=699ns", "switch.latency=700ns", "switch.latency=701ns"];
+    let exact = latencies.map(|it| run(&[sets, &[it]].concat(), &Means::default()).metrics);
+    for &(metric, share) in shares {
+        let mut range = exact.each_ref().map(|it| it.get(metric).unwrap());
+        range.sort_by(f64::total_cmp);
+        let (figure, [least, _, most]) = (full.metrics.get(metric).unwrap(), range);
+        let [low, high] = full.sources[&MetricKey::from(metric)].interval.unwrap().map(|it| it.0);
+        let error = figure / figure.clamp(least, most) - 1.0;
+        assert!(error.abs() <= share, "{metric}: {figure} for {range:?}");
+        assert!(low <= most && least <= high, "{metric}: {low} to {high} for {range:?}");
+    }
+}
+
+#[test]
+fn the_tables_have_every_message_once_and_the_pauses_of_packets() {
+    let [exact, full] = &exact_and_full(&[]);
+    let (seams, [wanted, counts]) =
+        (full.summary.seams(), [exact, full].map(|it| it.summary.messages));
+    assert!(seams.len() > 4 && seams.is_sorted_by_key(|it| it.at_ns), "{seams:?}");
+    assert!(seams.iter().flat_map(|it| it.drifts.values()).any(|it| it.lag_ns != 0));
+    let slices = full.summary.condensed.as_ref().unwrap().slices;
+    assert_eq!(full.message_rows as u64 + slices, counts.total);
+    assert!(counts.total.abs_diff(wanted.total) < wanted.total / 100, "{counts:?} {wanted:?}");
+    assert!(counts.delivered_bytes.abs_diff(wanted.delivered_bytes) < wanted.delivered_bytes / 100);
+    let without_slices = exact_and_full(&["training=[]", "requirements.bus_bandwidth=any"]);
+    assert_eq!(without_slices[0].summary.messages, without_slices[1].summary.messages);
+    let metrics =
+        [Metric::ReadP99, Metric::BusBandwidth, Metric::IterationTime, Metric::PauseFrames];
+    assert_near(full, &[], &metrics.map(|it| (it, 0.03)));
+    let sent = full.summary.link_transmissions as f64 / exact.summary.link_transmissions as f64;
+    assert!((sent - 1.0).abs() < 0.03, "{sent}");
+    assert!(full.broken_promises.is_empty(), "{:?}", full.broken_promises);
+}
+
+#[test]
+fn gaps_of_the_fluid_model_close() {
+    let sets = ["nic.cnp_priority=3", "switch.queue_limit=5MB"];
+    let [fluid, full] =
+        [&["engine=fluid"][..], &FULL].map(|it| run(&[&sets, it].concat(), &Means::default()));
+    assert!(fluid.summary.estimation.unwrap().gaps.len() >= 2);
+    assert_eq!(full.summary.estimation.unwrap().gaps, []);
+    assert_eq!(full.sources[&Metric::Overflow.into()].interval.unwrap().map(|it| it.0), [0.0; 2]);
+}
+
+#[test]
+fn a_job_whose_operations_cross_seams_has_the_iteration_time_of_packets() {
+    let full = &run(&[&JOB[..], &FULL].concat(), &Means::default());
+    assert!(full.summary.seams().len() > 8);
+    assert_near(full, &JOB, &[(Metric::IterationTime, 0.03), (Metric::WriteMax, 0.05)]);
+}
+
+#[test]
+fn a_replay_of_the_durations_of_a_packet_run_ends_every_operation_when_that_did() {
+    let experiment = &experiment("dcqcn", &JOB);
+    let (fabric, mut start) = (&experiment.fabric, Fluid::new(experiment).unwrap().snapshot());
+    start.split_units(fabric);
+    let ended = |records: Vec<Record>| {
+        records.into_iter().filter_map(|record| match record.event {
+            Event::OperationEnded(it) => Some((it.key(), (*it, record.at))),
+            _ => None,
+        })
+    };
+    let (mut exact, should_stop) = (BTreeMap::new(), &AtomicBool::new(false));
+    let (cores, control) =
+        (&CoreShare::fixed(1), &RunControl { on_progress: &|_| {}, should_stop });
+    let on_event = |event| {
+        if let WindowEvent::Records(records) = event {
+            exact.extend(ended(records));
+        }
+    };
+    run_window(experiment, &start, Time::ZERO..Time::NEVER, cores, control, on_event).unwrap();
+    let first_id = |it: &OperationRecord| {
+        let load = &fabric.loads[it.load as usize];
+        let LoadKind::Job(job) = &load.kind else { return None };
+        Some(job.ids_of(load, it.iteration, it.rank, it.index)?.start)
+    };
+    let mut last_starts = BTreeMap::new();
+    for (operation, _) in exact.values() {
+        let last = last_starts.entry(first_id(operation)).or_insert(None);
+        *last = operation.began.max(*last);
+    }
+    let timing_of = |key| {
+        let (operation, end) = exact[&key];
+        match last_starts[&first_id(&operation)].unwrap() {
+            last if last <= end => Timing::AfterLastRank(end - last),
+            _ => Timing::AfterOwnStart(end - operation.began.unwrap()),
+        }
+    };
+    let (mut replay, mut records) = (Replay::new(&fabric.loads, &fabric.faults), Vec::new());
+    while replay.step(&fabric.loads, timing_of, &mut records) {}
+    assert!(exact.len() > 500 && records.is_sorted_by_key(|it| it.at));
+    let times = |all: BTreeMap<_, (OperationRecord, Time)>| {
+        Vec::from_iter(all.into_iter().map(|(key, (it, end))| (key, it.began, end)))
+    };
+    assert_eq!(times(ended(records).collect()), times(exact));
+}
+
+#[test]
+fn the_result_is_the_same_on_any_threads_and_on_any_executor() {
+    for sets in [FULL.to_vec(), [&JOB[..], &FULL].concat()] {
+        let alone = run(&sets, &Means::default());
+        let worker = Worker { experiment: experiment("dcqcn", &sets), windows: 0.into() };
+        let threads = Means { further_threads: 3, ..Means::default() };
+        for means in [threads, Means { executor: Some(&worker), ..Means::default() }] {
+            let other = run(&sets, &means);
+            assert_eq!(other.summary.digest, alone.summary.digest);
+            assert_eq!((&other.metrics, &other.sources), (&alone.metrics, &alone.sources));
+        }
+        assert_eq!(worker.windows.into_inner(), alone.summary.seams().len());
+    }
+}
+
+#[test]
+fn a_run_resumes_wherever_it_is_stopped_and_keeps_its_spans() {
+    for sets in [[&JOB[..], &FULL].concat(), [&with_timeout("nic.rto=1ms")[..], &FULL].concat()] {
+        let whole = run(&sets, &Means::default());
+        let folder = tempfile::tempdir().unwrap();
+        let (store, interval) = (&CheckpointFolder::of(folder.path()), Some(Duration::ZERO));
+        let checkpoints = Some(Checkpoints { store, key: "test", interval });
+        for stop_at in [0.0, 0.3, 0.6] {
+            let means = Means { checkpoints, stop_at: Some(stop_at), ..Means::default() };
+            let stopped = run(&sets, &means).summary;
+            assert!(stopped.can_resume() || stopped.digest == whole.summary.digest);
+        }
+        let worker = Worker { experiment: experiment("dcqcn", &sets), windows: 0.into() };
+        let resumed =
+            run(&sets, &Means { checkpoints, executor: Some(&worker), ..Means::default() });
+        assert_eq!(resumed.summary.digest, whole.summary.digest);
+        assert_eq!(resumed.summary.estimation, whole.summary.estimation);
+        assert_eq!(resumed.metrics, whole.metrics);
+        assert!(worker.windows.into_inner() < whole.summary.seams().len());
+    }
+}
+
+#[test]
+fn a_run_of_one_span_is_a_packet_run() {
+    for more in ["span=1s", "until=5ms"] {
+        let [exact, full] = [&[more][..], &[&FULL[..], &[more]].concat()]
+            .map(|it| run(it, &Means::default()).summary);
+        assert_eq!((full.basis(), full.digest), (Engine::Packet, exact.digest));
+    }
+}
+
+#[test]
+fn a_span_waits_for_a_short_timeout_and_a_long_one_makes_the_run_exact() {
+    let sets = &with_timeout("nic.rto=8ms");
+    let short = &run(&[&sets[..], &FULL].concat(), &Means::default());
+    let lags = short.summary.seams().iter().flat_map(|it| it.drifts.values()).map(|it| it.lag_ns);
+    assert!(lags.max() > Some(4_000_000), "{:?}", short.summary.seams());
+    assert_near(short, sets, &[(Metric::IterationTime, 0.1)]);
+    let [exact, full] = exact_and_full(&with_timeout("nic.rto=400ms")).map(|it| it.summary);
+    assert!(exact.simulated_time_ns > 400_000_000);
+    assert_eq!((full.basis(), full.digest), (Engine::Packet, exact.digest));
+    assert_eq!(full.path_records, exact.path_records);
+}
+
+#[test]
+fn the_promises_are_checked_in_every_span() {
+    let late = "reads=[{ servers = 16, clients = 1, bytes = '1MiB', count = 1, start = '12ms' }]";
+    let sets = [
+        "switch.headroom=10kB",
+        "nic.rto=1ms",
+        "training=[]",
+        "requirements.bus_bandwidth=any",
+        late,
+    ];
+    let full = run(&[&sets[..], &FULL].concat(), &Means::default());
+    let seams = full.summary.seams();
+    assert!(seams[0].overflow == 0 && seams.iter().any(|it| it.overflow > 0), "{seams:?}");
+    assert_eq!(full.broken_promises, ["promise 1 (no drops but by a fault)"]);
+}
+
+#[test]
+fn a_run_whose_span_violates_an_invariant_has_no_results() {
+    struct Broken;
+    impl WindowExecutor for Broken {
+        fn run(
+            &self,
+            _: &WindowTask,
+            _: &fabric_model::Experiment,
+            _: &AtomicBool,
+        ) -> Result<Sample, Error> {
+            Err(fabric_engine::Error::InvariantViolated("a queue is negative".to_owned()).into())
+        }
+    }
+    let outcome = run(&FULL, &Means { executor: Some(&Broken), ..Means::default() });
+    assert_eq!(outcome.summary.reason.as_deref(), Some(Summary::INVARIANT_VIOLATED));
+    assert_eq!((outcome.summary.messages.total, outcome.message_rows), (0, 0));
+}
