@@ -47,8 +47,8 @@ pub(crate) fn check(
         add(&mut totals.trimmed_packets, trims);
         if summary.lossless_priorities.contains(&priority) {
             finding.add_violation("lossless packets trimmed", || {
-                let node = wiring.names.of(node);
-                format!("at {from_ns} ns, {node} port {port} priority {priority}")
+                let port = wiring.names.place(node, port);
+                format!("at {from_ns} ns, {port} priority {priority}")
             });
         }
     })?;
@@ -56,8 +56,8 @@ pub(crate) fn check(
         let WatchdogRow { at_ns, incident, node, port, peer, .. } = *report;
         if incident == Incident::Storm && !outages.is_peer_at_fault((node, port), at_ns) {
             finding.add_violation("storms blamed on a healthy node", || {
-                let [node, peer] = [node, peer].map(|node| wiring.names.of(node));
-                format!("at {at_ns} ns, {node} port {port} gave up on {peer}")
+                let (port, peer) = (wiring.names.place(node, port), wiring.names.of(peer));
+                format!("at {at_ns} ns, {port} gave up on {peer}")
             });
         }
     }
@@ -115,6 +115,6 @@ fn describe(
     LossTotalRow { from_ns: at_ns, node, port, priority, src, dst, .. }: &LossTotalRow,
     names: &NodeNames,
 ) -> String {
-    let [node, src, dst] = [node, src, dst].map(|&node| names.of(node));
-    format!("at {at_ns} ns, {node} port {port} priority {priority}, from {src} to {dst}")
+    let (port, src, dst) = (names.place(*node, *port), names.of(*src), names.of(*dst));
+    format!("at {at_ns} ns, {port} priority {priority}, from {src} to {dst}")
 }

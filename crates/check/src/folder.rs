@@ -120,5 +120,6 @@ pub(crate) fn check_totals(run: &Run, totals: &Totals) -> Finding {
     compare("watchdog.releases", watchdog.releases, totals.watchdog.releases);
     compare("watchdog.escapes", watchdog.escapes, totals.watchdog.escapes);
     compare("watchdog.flushes", watchdog.flushes, totals.watchdog.flushes);
+    compare("watchdog.forwards", watchdog.forwards, totals.watchdog.forwards);
     finding
 }

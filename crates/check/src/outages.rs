@@ -45,7 +45,7 @@ impl<'a> Outages<'a> {
     pub(crate) fn from_rows(faults: &Table<FaultRow>, wiring: &'a Wiring) -> Self {
         let (mut by_end, mut changes) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
         let mut bit_errors = BTreeMap::<_, Vec<_>>::new();
-        for fault in faults.into_iter().filter(|it| it.kind != FaultKind::SlowLink) {
+        for fault in faults.into_iter().filter(|it| !it.kind.only_slows()) {
             let is_of_links = matches!(fault.kind, FaultKind::LinkDown | FaultKind::BitErrors);
             let node = (!is_of_links).then_some(fault.a);
             for (end, link) in wiring.links_of(fault.a) {

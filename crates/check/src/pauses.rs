@@ -101,6 +101,6 @@ fn describe(
     PauseRow { node, port, priority, from_ns, until_ns }: &PauseRow,
     wiring: &Wiring,
 ) -> String {
-    let node = wiring.names.of(*node);
-    format!("{node} port {port} priority {priority}, from {from_ns} ns until {until_ns} ns")
+    let port = wiring.names.place(*node, *port);
+    format!("{port} priority {priority}, from {from_ns} ns until {until_ns} ns")
 }

@@ -130,7 +130,7 @@ impl Wiring {
                 link.sent_packets = link.sent_packets.max(received);
             }
         }
-        Self { links, hosts, names: NodeNames::from_rows(nodes) }
+        Self { links, hosts, names: NodeNames::from_rows(nodes).with_ports(ports) }
     }
 
     pub(crate) fn link(&self, end: End) -> Option<&Link> {

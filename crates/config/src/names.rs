@@ -25,7 +25,8 @@ pub fn device(topology: &Topology, node: NodeId) -> String {
 /// Returns the name of a `port` of `node`, which is unique within its [`device`].
 ///
 /// A plain host has `eth0`, `eth1` and so on. A GPU server has `nic0`, `nic1` and so on, or `nic0p0`
-/// and `nic0p1` for a NIC with several ports.
+/// and `nic0p1` for a NIC with several ports. A switch's ports keep the names that the scenario gives them, if
+/// all have names of this `style`.
 pub fn port(topology: &Topology, node: NodeId, port: PortId, style: PortStyle) -> String {
     let (ports, index) = (topology.ports(node), port.index());
     match topology.name(node) {
@@ -35,6 +36,7 @@ pub fn port(topology: &Topology, node: NodeId, port: PortId, style: PortStyle) -
         NodeName::Nic(_, nic) | NodeName::GivenNic(_, nic) => format!("nic{nic}p{index}"),
         NodeName::Gpu(_, gpu) | NodeName::GivenGpu(_, gpu) => format!("gpu{gpu}p{index}"),
         _ if topology.is_host(node) => format!("eth{index}"),
+        _ if has_given_names(topology, node, style) => topology.port_name(node, port),
         _ => match style {
             PortStyle::Cumulus => format!("swp{}", port.number()),
             PortStyle::Sonic => {
@@ -44,4 +46,13 @@ pub fn port(topology: &Topology, node: NodeId, port: PortId, style: PortStyle) -
             }
         },
     }
+}
+
+fn has_given_names(topology: &Topology, switch: NodeId, style: PortStyle) -> bool {
+    let prefix = match style {
+        PortStyle::Sonic => "Ethernet",
+        PortStyle::Cumulus => "swp",
+    };
+    let mut names = topology.port_ids(switch).map(|port| topology.given_port_name(switch, port));
+    names.all(|name| name.is_some_and(|it| it.starts_with(prefix)))
 }

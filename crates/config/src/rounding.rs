@@ -6,9 +6,11 @@
 use std::fmt::{self, Display};
 use std::ops::RangeInclusive;
 
+use fabric_model::ecn::PortEcn;
+use fabric_model::ids::NodeId;
 use fabric_model::settings::{
-    CollectiveSchedule, EcnSettings, Headroom, NcclSettings, NicSettings, Settings, SharedHeadroom,
-    SwitchSettings, TimeoutAction, WatchdogAction,
+    CollectiveSchedule, EcnSettings, Headroom, NcclSettings, NicSettings, OwnTable, Settings,
+    SharedHeadroom, SwitchSettings, TimeoutAction,
 };
 use fabric_model::units::{Bytes, Duration};
 use fabric_model::{Experiment, Fabric};
@@ -57,6 +59,34 @@ pub struct Roundings {
     pub overrides: Overrides,
 }
 
+/// The switches that one table of a scenario describes.
+struct Switches<'a> {
+    /// The key of that table.
+    table: String,
+    /// What is in force on them.
+    settings: &'a SwitchSettings,
+    /// Their thresholds, for each speed of port that marks.
+    ecn: Vec<PortEcn>,
+    /// The chip that limits their Pmax.
+    chip_of_pmax: &'a Chip,
+}
+
+impl Switches<'_> {
+    fn key(&self, name: &str) -> String {
+        format!("{}.{name}", self.table)
+    }
+}
+
+/// Iterates over the tables of tiers and named switches, each with the switches on which no other wins over it. A
+/// table without any is left out.
+pub(crate) fn own_tables(fabric: &Fabric) -> impl Iterator<Item = (OwnTable<'_>, Vec<NodeId>)> {
+    fabric.settings.switch.own_tables().filter_map(|table| {
+        let mut switches = table.switches(&fabric.topology).ok()?;
+        switches.retain(|&it| fabric.tables_of(it).next() == Some(table));
+        (!switches.is_empty()).then_some((table, switches))
+    })
+}
+
 /// Returns the roundings of the settings that an operator chooses, for the scheme `label`.
 ///
 /// A search applies these before it simulates, so that the values which it confirms are the ones that
@@ -71,9 +101,13 @@ impl Roundings {
         let fabric = &experiment.fabric;
         let mut roundings = Self::default();
         roundings.round_dcqcn(fabric, label);
-        roundings.round_ecn(fabric);
-        roundings.round_alphas(fabric);
-        roundings.round_pfc_thresholds(fabric);
+        let switches = Switches {
+            table: "switch".to_owned(),
+            settings: &fabric.settings.switch,
+            ecn: fabric.ecn.by_rate().to_vec(),
+            chip_of_pmax: Chip::limiting_pmax(fabric),
+        };
+        roundings.round_switches(&switches, fabric);
         roundings.round_weights(experiment);
         roundings.round_trimming(&fabric.settings.switch);
         roundings.round_timeout(fabric);
@@ -100,7 +134,7 @@ impl Roundings {
         }
 
         let watchdog = &fabric.settings.watchdog;
-        if watchdog.action == WatchdogAction::Drop {
+        if watchdog.is_timed() {
             let timers = [
                 ("watchdog.detection_time", watchdog.detection(), 5_000),
                 ("watchdog.restoration_time", watchdog.restoration(), 60_000),
@@ -117,6 +151,38 @@ impl Roundings {
             }
         }
         roundings
+    }
+
+    /// Returns the roundings, each for its own chip, of those tables of tiers and named switches that are `wanted`.
+    /// A search leaves these tables alone, so only an export rounds them.
+    pub fn of_own_tables(fabric: &Fabric, is_wanted: impl Fn(OwnTable) -> bool) -> Self {
+        let mut roundings = Self::default();
+        for (table, nodes) in own_tables(fabric).filter(|it| is_wanted(it.0)) {
+            let settings = fabric.switch_settings(nodes[0]);
+            let ports = || nodes.iter().flat_map(|&it| fabric.topology.ports(it));
+            let rates = fabric.ecn.by_rate().iter().map(|it| it.rate);
+            let rates = rates.filter(|&rate| ports().any(|it| it.cable.rate == rate));
+            let switches = Switches {
+                table: table.key(),
+                settings,
+                ecn: rates.filter_map(|rate| fabric.ecn_at(nodes[0], rate)).collect(),
+                chip_of_pmax: Chip::of(settings.preset.as_deref()),
+            };
+            roundings.round_switches(&switches, fabric);
+        }
+        roundings
+    }
+
+    /// Adds the roundings that are applied `later`.
+    pub fn extend(&mut self, later: Self) {
+        self.overrides.extend(later.overrides);
+        self.changes.extend(later.changes);
+    }
+
+    fn round_switches(&mut self, switches: &Switches, fabric: &Fabric) {
+        self.round_ecn(switches);
+        self.round_alphas(switches, fabric);
+        self.round_pfc_thresholds(switches, fabric);
     }
 
     fn change(&mut self, key: &str, from: impl Display, to: impl Display, reason: &str) {
@@ -150,8 +216,8 @@ impl Roundings {
         }
     }
 
-    fn round_ecn(&mut self, fabric: &Fabric) {
-        let switch = &fabric.settings.switch;
+    fn round_ecn(&mut self, switches: &Switches) {
+        let Switches { table, settings: switch, .. } = switches;
         let chip = Chip::of(switch.preset.as_deref());
         let (step, reason) = match chip.marking_cells {
             Some(cells) => (
@@ -160,10 +226,10 @@ impl Roundings {
             ),
             None => (switch.cell, whole_cells(switch)),
         };
-        for ecn in fabric.ecn.by_rate() {
-            let table = match fabric.ecn.by_rate() {
-                [_] => "switch.ecn".to_owned(),
-                _ => format!("switch.ecn.by_rate.{}", EcnSettings::key_for(ecn.rate)),
+        for ecn in &switches.ecn {
+            let table = match switches.ecn[..] {
+                [_] => format!("{table}.ecn"),
+                _ => format!("{table}.ecn.by_rate.{}", EcnSettings::key_for(ecn.rate)),
             };
             let depths = [("kmin", ecn.kmin), ("kmax", ecn.kmax)];
             if depths.iter().any(|&(_, depth)| nearest_multiple(depth, step) != depth) {
@@ -176,7 +242,7 @@ impl Roundings {
                     }
                 }
             }
-            self.round_pmax(&format!("{table}.pmax"), ecn.pmax, Chip::limiting_pmax(fabric));
+            self.round_pmax(&format!("{table}.pmax"), ecn.pmax, switches.chip_of_pmax);
         }
     }
 
@@ -195,18 +261,23 @@ impl Roundings {
         }
     }
 
-    fn round_alphas(&mut self, fabric: &Fabric) {
-        let switch = &fabric.settings.switch;
+    fn round_alphas(&mut self, switches: &Switches, fabric: &Fabric) {
+        let switch = switches.settings;
         let of_chip = Chip::of(switch.preset.as_deref()).max_alpha;
         let most = of_chip.unwrap_or(ALPHA_EXPONENTS.end().exp2());
         let reason = &format!("a dynamic threshold is a power of two from 1/128 to {most}");
         let rounded = |alpha| nearest_power_of_two(alpha, ALPHA_EXPONENTS).min(most);
-        self.change("switch.lossy_alpha", switch.lossy_alpha, rounded(switch.lossy_alpha), reason);
+        self.change(
+            &switches.key("lossy_alpha"),
+            switch.lossy_alpha,
+            rounded(switch.lossy_alpha),
+            reason,
+        );
         if switch.xoff.is_some() || fabric.settings.priorities.lossless.is_empty() {
             return;
         }
         let after = SwitchSettings { alpha: rounded(switch.alpha), ..switch.clone() };
-        self.change("switch.alpha", switch.alpha, after.alpha, reason);
+        self.change(&switches.key("alpha"), switch.alpha, after.alpha, reason);
         let mut scaled =
             fabric.topology.switch_port_rates().into_iter().map(|it| after.alpha_at(it));
         if scaled.any(|alpha| rounded(alpha) != alpha) {
@@ -214,29 +285,29 @@ impl Roundings {
         }
     }
 
-    fn round_pfc_thresholds(&mut self, fabric: &Fabric) {
+    fn round_pfc_thresholds(&mut self, switches: &Switches, fabric: &Fabric) {
         if fabric.settings.priorities.lossless.is_empty() {
             return;
         }
-        let switch = &fabric.settings.switch;
+        let switch = switches.settings;
         let reason = whole_cells(switch);
         let sizes = [
-            ("switch.reserve", Some(switch.reserve)),
-            ("switch.xoff", switch.xoff),
-            ("switch.xon_offset", Some(switch.xon_offset)),
+            ("reserve", Some(switch.reserve)),
+            ("xoff", switch.xoff),
+            ("xon_offset", Some(switch.xon_offset)),
         ];
         for (key, size) in sizes {
             if let Some(size) = size {
-                self.change(key, size, nearest_multiple(size, switch.cell), &reason);
+                self.change(&switches.key(key), size, nearest_multiple(size, switch.cell), &reason);
             }
         }
         // Too little headroom loses packets, so headroom is rounded up.
         if let Headroom::Fixed(size) = switch.headroom {
-            self.change("switch.headroom", size, next_multiple(size, switch.cell), &reason);
+            self.change(&switches.key("headroom"), size, next_multiple(size, switch.cell), &reason);
         }
         if let Some(SharedHeadroom::Fixed(size)) = switch.shared_headroom {
             let rounded = next_multiple(size, switch.cell * switch.slices.into());
-            self.change("switch.shared_headroom", size, rounded, &reason);
+            self.change(&switches.key("shared_headroom"), size, rounded, &reason);
         }
     }
 

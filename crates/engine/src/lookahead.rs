@@ -70,13 +70,13 @@ impl InputChannel {
     }
 }
 
-/// Returns a time before which no host sends a PFC frame. Only a slow receiver makes one do so, or a fault
-/// of a host or of its link.
+/// Returns a time before which no host sends a PFC frame. Only a slow receiver or PCIe makes one do so, or a
+/// fault of a host or of its link.
 fn earliest_pfc_from_a_host(fabric: &Fabric) -> Time {
-    if fabric.nics_can_restart || !fabric.settings.nic.slow_receivers.is_empty() {
+    let topology = &fabric.topology;
+    if fabric.nics_can_restart || topology.hosts().any(|host| fabric.receive_rate(host).is_some()) {
         return Time::ZERO;
     }
-    let topology = &fabric.topology;
     let strikes_a_host = |fault: &&Fault| {
         let mut ports = topology.port_ids(fault.node).zip(topology.ports(fault.node));
         topology.is_host(fault.node)

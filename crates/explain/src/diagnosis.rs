@@ -44,6 +44,8 @@ pub enum Cause {
     Fault,
     /// A switch has too little headroom for what arrives after it has sent XOFF.
     Headroom,
+    /// A switch has settings of its own in `[switch.named]`.
+    OddSwitch,
 }
 
 /// The requirements that one run missed, each with the reason.
@@ -111,6 +113,7 @@ impl fmt::Display for Cause {
             Self::Reordering => "reordering",
             Self::EarlyTimeouts => "early timeouts",
             Self::Straggler => "straggler",
+            Self::OddSwitch => "odd switch",
             Self::SlowReceiver => "slow receiver",
             Self::Fault => "fault",
             Self::LateStart => "late start",

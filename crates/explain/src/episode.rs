@@ -47,6 +47,9 @@ pub struct Episode {
     pub paused_ns: u64,
     /// The origin's deepest queue. Zero if it was too shallow to be sampled.
     pub peak_queue_bytes: u64,
+    /// The key that keeps the origin's switch from marking with ECN, if the scheme needs marks.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ecn_off_by: Option<String>,
     /// A fault at the origin's switch or its peer that had begun first. For a deadlock, the latest
     /// fault anywhere.
     pub after_fault: Option<FaultRow>,
@@ -199,6 +202,7 @@ impl Episode {
             until_ns: span.until_ns,
             paused_ns,
             peak_queue_bytes,
+            ecn_off_by: run_index.key_that_stops_ecn(origin.node).filter(|_| is_preventable),
             after_fault: after_fault.cloned(),
             culprits,
             connections_at_start: sending.len() as u64,
@@ -223,12 +227,15 @@ impl Episode {
 }
 
 fn cause(tree: &PauseTree, origin: Port, Analysis { run_index, .. }: &Analysis) -> PauseTrigger {
-    match run_index.hang_of(origin.peer, tree.span).map(|fault| fault.kind) {
+    match run_index.hang_of(origin.peer, tree.origin.1, tree.span).map(|fault| fault.kind) {
         _ if tree.root == PauseRoot::Cycle => PauseTrigger::Deadlock,
         _ if matches!(tree.root, PauseRoot::Queue(_)) => PauseTrigger::Overload,
         Some(FaultKind::PauseStorm) => PauseTrigger::Storm,
         Some(_) => PauseTrigger::Freeze,
         None if run_index.slow_receivers.contains(&origin.peer) => PauseTrigger::SlowReceiver,
+        None if run_index.fault_of(origin.peer, FaultKind::SlowReceiver, tree.span).is_some() => {
+            PauseTrigger::SlowReceiver
+        }
         None => PauseTrigger::Host,
     }
 }
@@ -241,7 +248,11 @@ fn fault_before<'a>(
 ) -> Option<&'a FaultRow> {
     let strikes = |fault: &FaultRow, node| fault.a == node || fault.b == Some(node);
     let is_related = |fault: &&FaultRow| match cause {
-        _ if fault.kind == FaultKind::PauseStorm => false,
+        _ if matches!(fault.kind, FaultKind::PauseStorm | FaultKind::SlowSender) => false,
+        PauseTrigger::SlowReceiver => {
+            (fault.kind, fault.a) == (FaultKind::SlowReceiver, origin.peer)
+                && fault.until_ns.is_none_or(|it| it >= at_ns)
+        }
         PauseTrigger::Deadlock => true,
         PauseTrigger::Overload => {
             fault.until_ns.is_none_or(|until_ns| until_ns >= at_ns)

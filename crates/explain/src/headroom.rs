@@ -26,14 +26,14 @@ pub(super) struct HeadroomShortfalls<'a> {
 
 /// An ingress port that has less headroom than can arrive after it has sent XOFF, or that takes its
 /// headroom from a pool which can run out, or both.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) struct HeadroomShortfall {
     port: Port,
     /// The port's slice, counted from 1, if the buffer is sliced.
     slice: Option<usize>,
     shortfalls: PortShortfalls,
     /// The keys that set its headroom and its pool.
-    keys: [&'static str; 2],
+    keys: [String; 2],
 }
 
 impl<'a> HeadroomShortfalls<'a> {
@@ -45,7 +45,7 @@ impl<'a> HeadroomShortfalls<'a> {
     /// that the packet came in by.
     pub fn behind(&self, drop: &LossTotalRow) -> Option<HeadroomShortfall> {
         if drop.cause != Some(DropCause::Overflow)
-            || self.run_index.hang_of(drop.node, Span::at(drop.from_ns)).is_some()
+            || self.run_index.hang_of(drop.node, drop.priority, Span::at(drop.from_ns)).is_some()
         {
             return None;
         }
@@ -67,7 +67,7 @@ impl<'a> HeadroomShortfalls<'a> {
         let port = self.run_index.link((drop.node, drop.port))?.port;
         let slice = (settings.slices > 1).then(|| settings.slice_of(port_id) + 1);
         let is_short = shortfalls != PortShortfalls::default();
-        let keys = self.fabric.settings.switch.headroom_keys(topology.tier(NodeId(drop.node)));
+        let keys = self.fabric.headroom_keys(NodeId(drop.node));
         is_short.then_some(HeadroomShortfall { port, slice, shortfalls, keys })
     }
 
@@ -92,7 +92,7 @@ impl<'a> HeadroomShortfalls<'a> {
 
 impl fmt::Display for HeadroomShortfall {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { port, slice, shortfalls, keys: [own_key, pool_key] } = *self;
+        let Self { port, slice, shortfalls, keys: [ref own_key, ref pool_key] } = *self;
         let sizes = |it: Shortfall| (Bytes::from(it.given.0), Bytes::from(it.needed.0));
         if let Some((given, needed)) = shortfalls.own.map(sizes) {
             write!(

@@ -61,7 +61,7 @@ impl IncastPauses {
         for tree in &pause_trees.trees {
             let Some(link) = run_index.link(tree.origin.0) else { continue };
             // No sender could have prevented a deadlock, a pause storm or a frozen node.
-            let is_fault = run_index.hang_of(link.port.peer, tree.span).is_some();
+            let is_fault = run_index.hang_of(link.port.peer, tree.origin.1, tree.span).is_some();
             match (tree.root, by_receiver.get(&link.port.peer)) {
                 (PauseRoot::Cycle, _) => {}
                 (PauseRoot::Peer(_), _) if is_fault => {}

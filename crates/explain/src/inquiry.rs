@@ -4,7 +4,7 @@
 //! misses the limit in a rerun from which the other causes have been taken away. The rule simulates
 //! nothing. It reads the [`Reruns`] that have been done, and asks for the next one that it needs.
 
-use fabric_measure::phrases::{capitalised, listed};
+use fabric_measure::phrases::{capitalised, listed, listed_briefly};
 use fabric_measure::{Better, Metric, Metrics, Provenances, Requirement, Unit, show};
 use itertools::Itertools;
 
@@ -414,25 +414,32 @@ impl Inquiry {
 
     /// "a rerun without the faults gives 1.2 ms".
     fn outcome(&self, Trial { rerun, figure }: &Trial) -> String {
-        let without = rerun.without.iter().map(|removal| match removal {
-            Removal::Faults => "without faults",
-            Removal::HeadroomLimits => "with enough headroom",
-            Removal::SlowReceivers(_) => "without its slow receivers",
-            Removal::Stragglers | Removal::LateSenders => "in which no sender starts late",
-            Removal::Reordering => "with selective repeat",
-            Removal::EarlyTimeouts => "in which a timeout resends only what was lost",
-            Removal::Pauses => "with buffers so large that switches never pause",
-            Removal::Collisions { .. } => {
-                "that avoids collisions by choosing a path for each packet"
-            }
-            Removal::OtherLoads { .. } => "without the other loads",
-            Removal::FabricBottlenecks => "with faster links between switches",
-            Removal::LineRate => "with faster links",
-        });
         let under = rerun.scheme.iter().map(|scheme| format!("under `{scheme}`"));
-        let changes = without.map(str::to_owned).chain(under).join(" and ");
+        let changes = rerun.without.iter().map(words_for).chain(under).join(" and ");
         format!("a rerun {changes} gives {}", self.shown(*figure))
     }
+}
+
+/// "without faults".
+fn words_for(removal: &Removal) -> String {
+    let words = match removal {
+        Removal::Faults => "without faults",
+        Removal::HeadroomLimits => "with enough headroom",
+        Removal::SlowReceivers(_) => "without its slow receivers",
+        Removal::Stragglers | Removal::LateSenders => "in which no sender starts late",
+        Removal::Reordering => "with selective repeat",
+        Removal::EarlyTimeouts => "in which a timeout resends only what was lost",
+        Removal::Pauses => "with buffers so large that switches never pause",
+        Removal::Collisions { .. } => "that avoids collisions by choosing a path for each packet",
+        Removal::OtherLoads { .. } => "without the other loads",
+        Removal::FabricBottlenecks => "with faster links between switches",
+        Removal::LineRate => "with faster links",
+        Removal::NamedSwitches(names) => &format!(
+            "without the special settings of {}",
+            listed_briefly(names).unwrap_or_default()
+        ),
+    };
+    words.to_owned()
 }
 
 fn removals(suspects: &[Suspect]) -> Vec<Removal> {

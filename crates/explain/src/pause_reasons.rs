@@ -181,7 +181,9 @@ fn reason(
 ) -> Option<PauseReason> {
     let (port_key, priority) = pause.egress;
     let (link, when) = (run_index.link(port_key)?, decisive_time(pause, run_index)?);
-    if link.port.peer_tier == Tier::Host || run_index.hang_of(link.port.peer, when).is_some() {
+    if link.port.peer_tier == Tier::Host
+        || run_index.hang_of(link.port.peer, priority, when).is_some()
+    {
         return Some(PauseReason::Peer);
     }
     let (queue, depth) = recorded_queue_behind(pause, &link.row, when, run_index, indexed)

@@ -29,6 +29,8 @@ pub enum Removal {
     HeadroomLimits,
     /// These entries of `nic.slow_receivers` are left out.
     SlowReceivers(Vec<usize>),
+    /// These tables of `[switch.named]` are left out.
+    NamedSwitches(Vec<String>),
     /// No rank of a job starts late.
     Stragglers,
     /// No host of a flow file starts later than the median host.

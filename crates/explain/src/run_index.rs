@@ -5,8 +5,8 @@ use std::sync::OnceLock;
 use fabric_model::Fabric;
 use fabric_model::ids::NodeId;
 use fabric_records::{
-    Error, FaultKind, FaultRow, Incident, NodeName, NodeNames, PortRow, Records, Summary, Tier,
-    WatchdogRow,
+    Error, FaultKind, FaultRow, Incident, NodeName, NodeNames, PortName, PortRow, Records, Summary,
+    Tier, WatchdogRow,
 };
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::Serialize;
@@ -31,6 +31,9 @@ pub struct Port {
     pub node_name: NodeName,
     /// The name of the node that it sends to.
     pub peer_name: NodeName,
+    /// What to call it on its node.
+    #[serde(skip_serializing_if = "PortName::is_number")]
+    pub name: PortName,
 }
 
 pub struct Link {
@@ -53,7 +56,7 @@ pub struct RunIndex<'a> {
     /// `None` if the run's scenario could not be read.
     pub fabric: Option<&'a Fabric>,
     pub(super) pauses: Pauses,
-    /// The hosts that take in less than their links carry.
+    /// The hosts that take in less than their links carry, even without a fault.
     pub slow_receivers: Vec<u32>,
     tiers: FxHashMap<u32, Tier>,
     /// Names are large and few ports are ever asked for, so a link is made when it is first needed.
@@ -67,16 +70,18 @@ impl<'a> RunIndex<'a> {
         fabric: Option<&'a Fabric>,
     ) -> Result<Self, Error> {
         let tiers: FxHashMap<_, _> = records.nodes.iter().map(|it| (it.node, it.tier)).collect();
-        let names = NodeNames::from_rows(&records.nodes);
+        let names = NodeNames::from_rows(&records.nodes).with_ports(&records.ports);
         let mut links = FxHashMap::with_capacity_and_hasher(records.ports.len(), FxBuildHasher);
         links.extend(records.ports.iter().map(|it| ((it.node, it.port), (it, OnceLock::new()))));
-        let slow = fabric.iter().flat_map(|fabric| &fabric.settings.nic.slow_receivers);
+        let slow = fabric.iter().flat_map(|fabric| {
+            fabric.topology.hosts().filter(|&it| fabric.receive_rate(it).is_some())
+        });
         Ok(Self {
             summary,
             records,
             fabric,
             pauses: Pauses::of(records)?,
-            slow_receivers: slow.flat_map(|slow| slow.hosts.iter()).map(|host| host.0).collect(),
+            slow_receivers: slow.map(|host| host.0).collect(),
             tiers,
             links,
             names,
@@ -89,10 +94,26 @@ impl<'a> RunIndex<'a> {
             let PortRow { node, port, peer, .. } = *row;
             let (tier, peer_tier) = (*self.tiers.get(&node)?, *self.tiers.get(&peer)?);
             let (node_name, peer_name) = (self.names.of(node), self.names.of(peer));
-            let port = Port { node, tier, port, peer, peer_tier, node_name, peer_name };
+            let port = Port {
+                node,
+                tier,
+                port,
+                peer,
+                peer_tier,
+                node_name,
+                peer_name,
+                name: PortName::of(row),
+            };
             Some(Box::new(Link { port, row: row.clone() }))
         };
         link.get_or_init(make).as_deref()
+    }
+
+    /// The key of the scenario that keeps `switch` from marking with ECN, if the scheme needs marks.
+    pub fn key_that_stops_ecn(&self, switch: u32) -> Option<String> {
+        self.fabric
+            .filter(|it| switch < it.topology.node_count() as u32)?
+            .key_that_stops_ecn(NodeId(switch))
     }
 
     /// The links of `node`, whose ports are numbered from 1.
@@ -139,10 +160,17 @@ impl<'a> RunIndex<'a> {
         })
     }
 
-    /// The fault that makes `node` pause its peers whatever its queues hold.
-    pub fn hang_of(&self, node: u32, span: Span) -> Option<&'a FaultRow> {
+    /// The fault of this `kind` that `node` has at some time in `span`.
+    pub fn fault_of(&self, node: u32, kind: FaultKind, span: Span) -> Option<&'a FaultRow> {
+        self.faults_during(span).find(|fault| (fault.a, fault.kind) == (node, kind))
+    }
+
+    /// The fault that makes `node` pause `priority` at its peers whatever its queues hold.
+    pub fn hang_of(&self, node: u32, priority: u8, span: Span) -> Option<&'a FaultRow> {
         self.faults_during(span).find(|fault| {
-            fault.a == node && matches!(fault.kind, FaultKind::PauseStorm | FaultKind::Freeze)
+            fault.a == node
+                && fault.storm_priority.is_none_or(|it| it == priority)
+                && matches!(fault.kind, FaultKind::PauseStorm | FaultKind::Freeze)
         })
     }
 }

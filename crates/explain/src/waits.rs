@@ -107,5 +107,6 @@ fn name(metric: Metric, wait: Cause) -> &'static str {
         (Cause::Straggler, _) => "waiting for a late sender",
         (Cause::SlowReceiver, _) => "at a slow receiver",
         (Cause::Fault, _) => "at failed links or nodes",
+        (Cause::OddSwitch, _) => "at a switch that differs",
     }
 }

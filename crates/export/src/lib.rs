@@ -6,7 +6,7 @@ mod timeline;
 
 use std::ops::Range;
 
-pub use pcap::{Capture, find_nodes};
+pub use pcap::{Capture, find_nodes, find_port};
 pub use timeline::Timeline;
 
 /// A span of simulated time, in nanoseconds.

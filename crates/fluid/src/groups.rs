@@ -48,6 +48,18 @@ pub(crate) fn of(fabric: &Fabric) -> Result<Vec<u32>, Invalid> {
             "use `--engine packet`",
         ));
     }
+    let table_of = |node: u32| fabric.named_table(NodeId(node));
+    let odd = (0..).zip(&groups).filter(|&(node, &group)| table_of(node) != table_of(group));
+    if let Some(table) = odd.flat_map(|(node, &group)| table_of(node).or(table_of(group))).next() {
+        let key = table.key();
+        return Err(Invalid::new(
+            &[&key],
+            format!(
+                "the fluid engine does not model `{key}`, since packets are sprayed over that switch and others"
+            ),
+            "use `--engine packet`",
+        ));
+    }
     Ok(groups)
 }
 

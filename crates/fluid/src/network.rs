@@ -224,17 +224,39 @@ impl<'a> Network<'a> {
 
 fn refuse_what_is_not_modelled(fabric: &Fabric) -> Result<(), Invalid> {
     let settings = &fabric.settings;
-    let has_fault = |kind| fabric.faults.iter().any(|fault| fault.kind == kind);
+    let has_fault =
+        |is_such: fn(FaultKind) -> bool| fabric.faults.iter().any(|it| is_such(it.kind));
     let shares_cnp_timers =
         fabric.needs.cnp_interval.is_some() && settings.nic.cnp_interval_scope == CnpScope::Port;
-    let has_dropping_watchdog = settings.watchdog.action == WatchdogAction::Drop
-        && !settings.priorities.lossless.is_empty();
+    let has_watchdog =
+        |action| settings.watchdog.action == action && !settings.priorities.lossless.is_empty();
+    let has_pcie_limit = fabric.topology.hosts().any(|it| fabric.topology.pcie_limit(it).is_some());
     let features = [
-        (has_fault(FaultKind::Freeze), "faults", "a fault of the kind `freeze`"),
-        (has_fault(FaultKind::PauseStorm), "faults", "a fault of the kind `pause_storm`"),
+        (has_fault(|it| it == FaultKind::Freeze), "faults", "a fault of the kind `freeze`"),
+        (
+            has_fault(|it| matches!(it, FaultKind::PauseStorm { .. })),
+            "faults",
+            "a fault of the kind `pause_storm`",
+        ),
+        (
+            has_fault(|it| it.receive_rate().is_some()),
+            "faults",
+            "a fault of the kind `slow_receiver`",
+        ),
+        (has_fault(|it| it.send_rate().is_some()), "faults", "a fault of the kind `slow_sender`"),
+        (
+            has_pcie_limit,
+            "servers.pcie_rate",
+            "a `servers.pcie_rate` below the rate of a GPU's links",
+        ),
         (fabric.topology.cables().any(|it| it.loss > 0.0), "topology", "cables that have a `loss`"),
         (shares_cnp_timers, "nic.cnp_interval_scope", "one CNP interval for a whole port"),
-        (has_dropping_watchdog, "watchdog.action", "a watchdog that drops packets"),
+        (has_watchdog(WatchdogAction::Drop), "watchdog.action", "a watchdog that drops packets"),
+        (
+            has_watchdog(WatchdogAction::Forward),
+            "watchdog.action",
+            "a watchdog with the action `forward`",
+        ),
     ];
     match features.into_iter().find(|&(is_used, ..)| is_used) {
         Some((_, key, feature)) => Err(refusal(key, feature)),

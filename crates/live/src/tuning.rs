@@ -125,9 +125,8 @@ fn longest_rto(fabric: &Fabric, round_trip: Duration) -> Option<Duration> {
 /// How long the slowest receiver takes to process a full receive buffer. The keepalives of the
 /// scenario's load wait in that buffer too.
 fn slowest_drain(fabric: &Fabric) -> Duration {
-    let nic = &fabric.settings.nic;
-    let drains =
-        nic.slow_receivers.iter().map(|slow| slow.rate.byte_time().times(nic.receive_buffer));
+    let rates = fabric.topology.hosts().filter_map(|host| fabric.least_receive_rate(host));
+    let drains = rates.map(|rate| rate.byte_time().times(fabric.settings.nic.receive_buffer));
     rounded(drains.max().unwrap_or_default())
 }
 

@@ -110,7 +110,7 @@ pub fn buffer_sentences(fabric: &Fabric) -> Vec<String> {
             Bytes::from(allowance.0)
         ));
     }
-    let keys_at = |switch| settings.headroom_keys(fabric.topology.tier(switch));
+    let keys_at = |switch| fabric.headroom_keys(switch);
     let short_pool = fabric.worst_headroom_shortfall(|port| port.pool).map(|(switch, ..)| switch);
     if let Some(rule) = short_pool.map_or(settings, |it| fabric.switch_settings(it)).shared_headroom
         && rule != fabric_model::settings::SharedHeadroom::ByPort
@@ -123,7 +123,7 @@ pub fn buffer_sentences(fabric: &Fabric) -> Vec<String> {
             None if short_port.is_some() => "It holds all that the ports' own limits let them take",
             None => "It is enough for all ports to pause together",
         };
-        let key = short_pool.map_or("switch.shared_headroom", |it| keys_at(it)[1]);
+        let key = short_pool.map_or("switch.shared_headroom".into(), |it| keys_at(it)[1].clone());
         sentences.push(format!("Headroom is a shared pool ({key} is {rule}). {outlook}."));
     }
     if let Some((switch, ..)) = short_port {
@@ -137,17 +137,28 @@ pub fn buffer_sentences(fabric: &Fabric) -> Vec<String> {
     sentences
 }
 
-/// Returns a sentence for each tier that has settings of its own, which lists them.
+/// Returns a sentence for each tier and named switch that has settings of its own, which lists them.
 fn tier_sentences(fabric: &Fabric) -> Vec<String> {
-    let sentence = |(_, name, own)| {
-        let own = serde_json::to_value(own).expect("settings are plain data");
-        let keys = [&own, &own["ecn"]].into_iter().filter_map(|it| it.as_object()).flatten();
-        let given = keys.filter(|(_, value)| !value.is_null() && !value.is_object());
-        let each =
-            given.map(|(key, value)| format!("{key} {}", value.to_string().trim_matches('"')));
-        Some(format!("The {name} switches have their own settings: {}.", listed(each)?))
+    let sentence = |fabric_model::settings::OwnTable { name, tier, settings }| {
+        let own = serde_json::to_value(settings).expect("settings are plain data");
+        let by_rate = own["ecn"]["by_rate"].as_object().into_iter().flatten();
+        let tables = [&own, &own["ecn"]].map(|it| (String::new(), it)).into_iter();
+        let mut each = Vec::new();
+        for (ports, table) in tables.chain(by_rate.map(|(rate, it)| (format!(" at {rate}"), it))) {
+            let given =
+                table.as_object()?.iter().filter(|(_, it)| !it.is_null() && !it.is_object());
+            each.extend(given.map(|(key, value)| match value.as_bool() {
+                Some(marks) => format!("ECN {}", if marks { "on" } else { "off" }),
+                None => format!("{key} {}{ports}", value.to_string().trim_matches('"')),
+            }));
+        }
+        let each = listed(each)?;
+        Some(match tier {
+            Some(_) => format!("The {name} switches have their own settings: {each}."),
+            None => format!("{name} has its own settings: {each}."),
+        })
     };
-    fabric.settings.switch.tiers().filter_map(sentence).collect()
+    fabric.settings.switch.own_tables().filter_map(sentence).collect()
 }
 
 /// Returns the size of the switches' buffers, as a range if they differ.

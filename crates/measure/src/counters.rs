@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 
 use fabric_records::{
-    DropCause, ESCAPE_PRIORITY, Error, Incident, NodeName, NodeNames, PortPriorityRow, Records,
-    Tier,
+    DropCause, ESCAPE_PRIORITY, Error, Incident, NodeName, NodeNames, PortName, PortPriorityRow,
+    Records, Tier,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -167,7 +167,7 @@ pub struct CounterTotal {
     /// Whether the run counted more than its folder has a record of.
     pub is_lower_bound: bool,
     /// The port with the greatest value, and that value.
-    pub highest: (NodeName, u16, u64),
+    pub highest: (NodeName, PortName, u64),
 }
 
 impl Counters {
@@ -205,7 +205,7 @@ impl Counters {
         for row in &records.watchdog {
             let activity = activities.entry(((row.node, row.port), row.priority)).or_default();
             match row.incident {
-                Incident::Flush => activity.storms_detected += 1,
+                Incident::Flush | Incident::Forward => activity.storms_detected += 1,
                 // The lossless watchdog restores peers too, but no switch has that watchdog.
                 Incident::Restore if activity.storms_restored < activity.storms_detected => {
                     activity.storms_restored += 1;
@@ -218,7 +218,7 @@ impl Counters {
         let device =
             |(node, _): Port| if hosts.contains(&node) { Device::Nic } else { Device::Switch };
         let ports = peers.into_iter().map(|(port, _)| (port, device(port))).collect();
-        let names = NodeNames::from_rows(&records.nodes);
+        let names = NodeNames::from_rows(&records.nodes).with_ports(&records.ports);
         Ok(Self { ports, activities, priorities, names, has_all_drops: coverage.is_whole() })
     }
 
@@ -246,12 +246,12 @@ impl Counters {
             self.read_port(port, device, |index, priority, value| {
                 readings.push((&COUNTERS[index], priority, value));
             });
-            let node = self.names.of(node);
+            let (node, port) = (self.names.of(node), self.names.of_port(node, number).bare());
             for (counter, priority, value) in readings {
                 let (name, unit) = (counter.name_for(priority), counter.unit.label());
                 let priority = priority.map(|it| it.to_string()).unwrap_or_default();
                 let source = counter.source;
-                writeln!(out, "{node},{number},{priority},{source},{name},{value},{unit}")?;
+                writeln!(out, "{node},{port},{priority},{source},{name},{value},{unit}")?;
             }
         }
         out.flush()
@@ -281,7 +281,7 @@ impl Counters {
                 unit: counter.unit.label(),
                 total: if counter.unit == Unit::PeakBytes { highest } else { sum },
                 is_lower_bound: !self.has_all_drops && counter.counts_drops(),
-                highest: (self.names.of(node), port, highest),
+                highest: (self.names.of(node), self.names.of_port(node, port), highest),
             };
             (key, total)
         };

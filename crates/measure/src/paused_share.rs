@@ -71,7 +71,7 @@ pub fn paused_shares<'a>(
         least.clone_from(&worst_queues);
     }
 
-    let names = NodeNames::from_rows(&records.nodes);
+    let names = NodeNames::from_rows(&records.nodes).with_ports(&records.ports);
     let mut worst = WorstLoads::new(reported_tags);
     for metric in [Metric::PausedShare, Metric::PausedShareMax] {
         for ((&tag, worst_queue), least) in scopes.iter().zip(&worst_queues).zip(&least) {
@@ -80,7 +80,7 @@ pub fn paused_shares<'a>(
             let PausedQueue { port: &PortRow { node, port, .. }, priority, .. } = paused.all[index];
             worst.offer_from(metric, tag, worst_queue.share, || Provenance {
                 load: tag.map(str::to_owned),
-                part: Some(format!("{} port {port}", names.of(node))),
+                part: Some(names.place(node, port)),
                 port: Some((node, port)),
                 priority: Some(priority),
                 during_ns: Some(worst_queue.during_ns),

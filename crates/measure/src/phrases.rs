@@ -59,7 +59,11 @@ pub fn capitalised(text: &str) -> String {
 /// "The link between host-3 and leaf-1 was down from 1 ms to 6 ms."
 pub fn fault_sentence(fault: &FaultRow, names: &NodeNames) -> String {
     let FaultRow { a, b, from_ns, until_ns, .. } = *fault;
+    let port = fault.port.map(|port| names.of_port(a, port)).filter(|it| !it.is_number());
     let (a, b) = (names.of(a), b.map(|b| names.of(b)));
+    let a = port.map_or(a.to_string(), |port| format!("{a} {port}"));
+    let rate = crate::units::GigabitsPerSecond(fault.slow_rate_bps.unwrap_or(0) as f64 / 1e9);
+    let priority = fault.storm_priority.map(|it| format!(" on priority {it}")).unwrap_or_default();
     let what = match (fault.kind, b) {
         (FaultKind::LinkDown, Some(b)) => format!("The link between {a} and {b} was down"),
         (FaultKind::LinkDown | FaultKind::Isolate, _) => format!("{a} was cut off"),
@@ -68,7 +72,9 @@ pub fn fault_sentence(fault: &FaultRow, names: &NodeNames) -> String {
         (FaultKind::SlowLink | FaultKind::BitErrors, None) => format!("A link of {a} was degraded"),
         (FaultKind::Crash, _) => format!("{a} was down after a crash"),
         (FaultKind::Freeze, _) => format!("{a} was frozen"),
-        (FaultKind::PauseStorm, _) => format!("{a} sent a storm of pause frames"),
+        (FaultKind::PauseStorm, _) => format!("{a} sent a storm of pause frames{priority}"),
+        (FaultKind::SlowReceiver, _) => format!("{a} took data in at only {rate}"),
+        (FaultKind::SlowSender, _) => format!("{a} could send at only {rate}"),
     };
     let until =
         until_ns.map_or("on".to_owned(), |until_ns| format!("to {}", Nanos::from(until_ns)));

@@ -58,8 +58,7 @@ impl Fabric {
         let held =
             switches.map(|it| self.switch_settings(it).buffer.0).fold(0, u64::saturating_add);
         let held = Bytes(held.saturating_add(settings.nic.receive_buffer.0));
-        let receivers = settings.nic.slow_receivers.iter().map(|slow| slow.rate);
-        let rates = self.sending_rates().chain(receivers);
+        let rates = self.sending_rates().chain(self.all_host_rates());
         rates.map(|rate| rate.byte_time().times(held)).max().unwrap_or_default()
     }
 

@@ -44,14 +44,14 @@ fn check_buffers(fabric: &Fabric) -> Result<(), Invalid> {
     let mut switches = fabric.topology.nodes().filter(|&node| !fabric.topology.is_host(node));
     switches.try_for_each(|node| {
         let checked = check_shared_pools(fabric, node);
-        checked.map_err(|invalid| switch.blame_tier(fabric.topology.tier(node), invalid))
+        checked.map_err(|invalid| fabric.blame_switch(node, invalid))
     })
 }
 
 /// Returns the most buffer that a `frame` takes in any switch.
 fn in_largest_cells(fabric: &Fabric, frame: Bytes) -> Bytes {
-    let of_tiers = fabric.switches_by_tier.iter().flat_map(|all| all.iter());
-    of_tiers.map(|it| it.in_cells(frame)).fold(fabric.settings.switch.in_cells(frame), Bytes::max)
+    let own = fabric.mixed_switches.iter().flat_map(|mixed| mixed.all());
+    own.map(|it| it.in_cells(frame)).fold(fabric.settings.switch.in_cells(frame), Bytes::max)
 }
 
 /// Refuses a switch in which headroom and reserves leave a slice no room for a shared pool.

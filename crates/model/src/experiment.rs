@@ -123,7 +123,7 @@ impl Experiment {
             stream_overhead,
             max_ack_silence,
             ecn,
-            switches_by_tier: None,
+            mixed_switches: None,
             nics_can_restart: false,
             tap: None,
             data_header,
@@ -134,7 +134,7 @@ impl Experiment {
             connected_pairs,
             has_dependencies: !steps.is_empty() || flows.totals().has_dependencies,
         };
-        fabric.apply_tier_settings()?;
+        fabric.apply_own_settings()?;
         compatibility::check(&mut fabric)?;
         compatibility::check_trimming(&fabric)?;
         Ok(Self { fabric, flows, steps, tags })

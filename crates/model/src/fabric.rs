@@ -1,5 +1,6 @@
 //! The read-only configuration of a run, which every node is given with each call.
 
+mod host_rates;
 mod in_force;
 mod mixed_switches;
 mod slowest_link;
@@ -8,6 +9,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use host_rates::HostRates;
 pub use in_force::{InForce, PortGroup, describe_ecn};
 pub use slowest_link::SlowestLink;
 
@@ -22,7 +24,6 @@ use crate::round_trips::{RoundTrips, UnloadedPaths};
 use crate::schemes::{AnyScheme, Needs};
 use crate::settings::{
     CollectiveSchedule, Engine, PathSelection, QpCount, ReceiverLearns, RecordSettings, Settings,
-    SwitchSettings,
 };
 use crate::topology::{DirectedLink, Topology};
 use crate::units::{Bytes, Duration, Rate, Time};
@@ -58,10 +59,10 @@ pub struct Fabric {
     /// How many packets a receiver accepts before it sends an ACK that nobody has asked for. This
     /// is `nic.ack_every`, resolved for the scheme and the size of its packets.
     pub ack_interval: u16,
-    /// The ECN thresholds in force, except on tiers that have their own; see [`Self::ecn_at`].
+    /// The ECN thresholds in force, except on switches that have their own; see [`Self::ecn_at`].
     pub ecn: EcnTable,
-    /// The settings of each tier's switches, unless all have `settings.switch`.
-    pub(crate) switches_by_tier: Option<Box<[SwitchSettings; 4]>>,
+    /// The settings of each switch, unless all have `settings.switch`.
+    pub(crate) mixed_switches: Option<Box<mixed_switches::MixedSwitches>>,
     /// Whether a NIC may be replaced by one that remembers nothing ([`crate::Node::restarted`]). If
     /// so, every data packet says where its QP's unfinished messages begin, and a packet of the
     /// workload also says when its message was posted. Frames do not grow.

@@ -4,7 +4,7 @@
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{NodeId, PortId};
+use crate::ids::{NodeId, PortId, Priority};
 use crate::timer_queue::TimerQueue;
 use crate::topology::Topology;
 use crate::units::{Duration, Rate, Time};
@@ -12,6 +12,9 @@ use crate::units::{Duration, Rate, Time};
 /// The most by which a fault may divide a link's rate. The timers of PFC and of the watchdog are those of
 /// the link's own rate, and a much slower frame would make a healthy peer miss them.
 pub const MAX_SLOWDOWN: f64 = 16.0;
+
+/// The lowest rate at which a fault or PCIe may let a host send or receive.
+pub const MIN_HOST_RATE: Rate = Rate::from_gbps(0.001);
 
 /// A failure that lasts for an interval of simulated time. Faults may overlap.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -44,7 +47,10 @@ pub enum FaultKind {
     /// The node stops forwarding and sending. Its ports still send XOFF as their buffers fill.
     Freeze,
     /// The node sends XOFF to all its neighbours continuously.
-    PauseStorm,
+    PauseStorm {
+        /// The one priority that it pauses. `None` means all that are lossless.
+        priority: Option<Priority>,
+    },
     /// The node's links to one neighbour stay up, but run at a lower rate in both directions.
     SlowLink {
         /// The neighbour at the other end of the links.
@@ -63,6 +69,10 @@ pub enum FaultKind {
         /// The probability that a bit is wrong after error correction.
         ber: f64,
     },
+    /// The host takes packets in no faster than this rate.
+    SlowReceiver(Rate),
+    /// The host gives its NIC data no faster than this rate.
+    SlowSender(Rate),
 }
 
 /// The failures of a scenario's `[failures]` table, and the one that a run has.
@@ -104,8 +114,12 @@ pub enum FaultEvent {
     Freeze,
     /// A fault begins that makes the node pause all its neighbours.
     StartStorm,
+    /// A fault begins that makes the node pause this priority at all its neighbours.
+    StartStormOn(Priority),
     /// The fault of one `StartStorm` ends.
     EndStorm,
+    /// The fault of one `StartStormOn` of this priority ends.
+    EndStormOn(Priority),
     /// The fault of one `Freeze` ends.
     Unfreeze,
     /// The fault of one `LinkDown` at this port ends.
@@ -161,8 +175,30 @@ impl FaultKind {
             Self::LinkDown { peer, port }
             | Self::SlowLink { peer, port, .. }
             | Self::BitErrors { peer, port, .. } => Some((peer, port)),
-            Self::Crash | Self::Isolate | Self::Freeze | Self::PauseStorm => None,
+            Self::Crash | Self::Isolate | Self::Freeze | Self::PauseStorm { .. } => None,
+            Self::SlowReceiver(_) | Self::SlowSender(_) => None,
         }
+    }
+
+    /// Returns whether it leaves every link and node in service, so that no route changes.
+    pub fn only_degrades(self) -> bool {
+        matches!(
+            self,
+            Self::SlowLink { .. }
+                | Self::BitErrors { .. }
+                | Self::SlowReceiver(_)
+                | Self::SlowSender(_)
+        )
+    }
+
+    /// Returns the rate of a slow receiver.
+    pub fn receive_rate(self) -> Option<Rate> {
+        if let Self::SlowReceiver(rate) = self { Some(rate) } else { None }
+    }
+
+    /// Returns the rate of a slow sender.
+    pub fn send_rate(self) -> Option<Rate> {
+        if let Self::SlowSender(rate) = self { Some(rate) } else { None }
     }
 }
 
@@ -214,10 +250,16 @@ pub(crate) fn changes(
             _ if fault.node != node => {}
             FaultKind::Crash => add(FaultEvent::Crash, None),
             FaultKind::Freeze => add(FaultEvent::Freeze, Some(FaultEvent::Unfreeze)),
-            FaultKind::PauseStorm => add(FaultEvent::StartStorm, Some(FaultEvent::EndStorm)),
+            FaultKind::PauseStorm { priority: None } => {
+                add(FaultEvent::StartStorm, Some(FaultEvent::EndStorm))
+            }
+            FaultKind::PauseStorm { priority: Some(it) } => {
+                add(FaultEvent::StartStormOn(it), Some(FaultEvent::EndStormOn(it)))
+            }
             FaultKind::LinkDown { .. } | FaultKind::Isolate => {}
-            // Ports look these up by the time of each frame.
+            // Ports and NICs look these up by the time of each frame.
             FaultKind::SlowLink { .. } | FaultKind::BitErrors { .. } => {}
+            FaultKind::SlowReceiver(_) | FaultKind::SlowSender(_) => {}
         }
     }
     changes

@@ -164,7 +164,7 @@ fn bottlenecks(fabric: &Fabric, senders: SenderCounts) -> Vec<Bottleneck> {
     let mut hosts_by_priority = BTreeMap::<Priority, u64>::new();
     let all_hosts = topology.hosts().count() as u64;
     for (&(receiver, priority), &hosts) in &senders {
-        if fabric.settings.nic.receive_rate(receiver).is_some() {
+        if fabric.least_receive_rate(receiver).is_some() {
             *slow_ports.entry(receiver).or_default() += waiting(hosts, paths_per_sender);
         }
         // The receiver is counted too, as it sends ACKs.
@@ -172,7 +172,7 @@ fn bottlenecks(fabric: &Fabric, senders: SenderCounts) -> Vec<Bottleneck> {
         *total = (*total + hosts + 1).min(all_hosts);
     }
     for (host, ports) in slow_ports {
-        let rate = fabric.settings.nic.receive_rate(host).expect("it is a slow receiver");
+        let rate = fabric.least_receive_rate(host).expect("it is a slow receiver");
         bottlenecks.push(Bottleneck { ports, rate, efficiency: 1.0, slow_receiver: Some(host) });
     }
 
@@ -270,7 +270,7 @@ fn senders_by_receiver(experiment: &Experiment) -> SenderCounts {
 fn recurring_stalls(fabric: &Fabric) -> Duration {
     let mut by_node = BTreeMap::<NodeId, Vec<Duration>>::new();
     for fault in &fabric.faults {
-        let is_stall = matches!(fault.kind, FaultKind::Freeze | FaultKind::PauseStorm);
+        let is_stall = matches!(fault.kind, FaultKind::Freeze | FaultKind::PauseStorm { .. });
         if is_stall && fault.until != Time::NEVER {
             by_node.entry(fault.node).or_default().push(fault.until - fault.from);
         }

@@ -364,11 +364,13 @@ pub enum WatchdogStep {
     Escape,
     /// The watchdog flushed the port's queue, and began to discard that priority in both directions.
     Flush,
-    /// The watchdog restored a port whose packets it had been discarding, or whose peer it had cut
-    /// off.
+    /// The watchdog restored a port whose packets it had been discarding, whose pauses it had been
+    /// ignoring, or whose peer it had cut off.
     Restore,
     /// The watchdog failed to end a pause within the bound.
     Overrun,
+    /// The watchdog began to send from the port's queue in spite of its pauses.
+    Forward,
 }
 
 /// What one port did in a run.

@@ -59,7 +59,7 @@ pub use lock::FolderLock;
 pub use long::{LongTable, TableCursor};
 pub use losses::{CappedTable, Coverage};
 pub use memory::MEMORY_LIMIT;
-pub use names::{NodeName, NodeNames};
+pub use names::{NodeName, NodeNames, PortName};
 pub use pause_order::PausesByQueue;
 pub use progress_file::ProgressFile;
 pub use rank_time::{
@@ -70,8 +70,8 @@ pub use scratch::{ScratchFolder, scratch_dir};
 pub use so_far::{CertainMiss, LoadSoFar, SoFar};
 pub use sorter::{ExternalSorter, Sorted};
 pub use summary::{
-    DropCounts, EcnThresholds, JobCheckpoints, Load, LoadKind, MessageCounts, NcclChoice,
-    PathRecords, PauseTotals, Status, Summary, Unrecorded, WatchdogCounts,
+    DropCounts, EcnOfSwitch, EcnThresholds, JobCheckpoints, Load, LoadKind, MessageCounts,
+    NcclChoice, PathRecords, PauseTotals, Status, Summary, Unrecorded, WatchdogCounts,
 };
 pub use table::{Row, Rows};
 pub use tables::*;

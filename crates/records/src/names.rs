@@ -1,11 +1,11 @@
-//! The names of a run's nodes, such as `leaf-4` and `server-12/nic-3`.
+//! The names of a run's nodes, such as `leaf-4` and `server-12/nic-3`, and of their ports.
 
 use std::fmt;
 
 use rustc_hash::FxHashMap;
 use serde::{Serialize, Serializer};
 
-use crate::{NodeRow, Tier};
+use crate::{NodeRow, PortRow, Tier};
 
 /// The name of a node. It is short, and is stored in place so that it can be copied like an id.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -60,9 +60,51 @@ impl Serialize for NodeName {
     }
 }
 
-/// The names of all nodes of a run.
+/// What to call a port. It is shown as in "Ethernet80" if the scenario names it, and otherwise as in "port 3".
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(untagged)]
+pub enum PortName {
+    /// The name that the scenario gives it.
+    Given(NodeName),
+    /// Its number on its node.
+    Number(u16),
+}
+
+impl PortName {
+    /// Returns that of the port with this `row`.
+    pub fn of(row: &PortRow) -> Self {
+        row.name.as_deref().and_then(NodeName::new).map_or(Self::Number(row.port), Self::Given)
+    }
+
+    /// Returns the name or the number alone, as a table has it.
+    pub fn bare(self) -> String {
+        match self {
+            Self::Given(name) => name.to_string(),
+            Self::Number(number) => number.to_string(),
+        }
+    }
+
+    /// Returns whether it is only a number.
+    pub fn is_number(&self) -> bool {
+        matches!(self, Self::Number(_))
+    }
+}
+
+impl fmt::Display for PortName {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Given(name) => name.fmt(out),
+            Self::Number(number) => write!(out, "port {number}"),
+        }
+    }
+}
+
+/// The names of all nodes of a run, and of those ports that have one.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct NodeNames(FxHashMap<u32, NodeName>);
+pub struct NodeNames {
+    nodes: FxHashMap<u32, NodeName>,
+    ports: FxHashMap<(u32, u16), PortName>,
+}
 
 impl NodeNames {
     /// Reads the rows of the `nodes` table. Earlier versions recorded no names, so their nodes get
@@ -78,18 +120,38 @@ impl NodeNames {
             let recorded = row.name.as_deref().and_then(NodeName::new);
             (row.node, recorded.unwrap_or_else(|| NodeName::numbered(row.tier.name(), number)))
         };
-        Self(rows.into_iter().map(named).collect())
+        Self { nodes: rows.into_iter().map(named).collect(), ..Self::default() }
+    }
+
+    /// Adds the names in these rows of the `ports` table.
+    #[must_use]
+    pub fn with_ports<'a>(self, rows: impl IntoIterator<Item = &'a PortRow>) -> Self {
+        let named = rows.into_iter().filter(|row| row.name.is_some());
+        Self { ports: named.map(|row| ((row.node, row.port), PortName::of(row))).collect(), ..self }
+    }
+
+    /// Returns what to call `port` of `node`.
+    pub fn of_port(&self, node: u32, port: u16) -> PortName {
+        self.ports.get(&(node, port)).copied().unwrap_or(PortName::Number(port))
+    }
+
+    /// Returns the name of `node` and that of its `port`, as in "leaf-0 port 3" or "tor-a Ethernet80".
+    pub fn place(&self, node: u32, port: u16) -> String {
+        format!("{} {}", self.of(node), self.of_port(node, port))
     }
 
     /// Returns the names of only these `nodes`.
     pub fn only(&self, nodes: impl IntoIterator<Item = u32>) -> Self {
-        Self(nodes.into_iter().map(|node| (node, self.of(node))).collect())
+        Self {
+            nodes: nodes.into_iter().map(|node| (node, self.of(node))).collect(),
+            ..Self::default()
+        }
     }
 
     /// Returns the name of `node`. One that has no row, as in a run that was cut short, is called
     /// by its id, as in `node-12`.
     pub fn of(&self, node: u32) -> NodeName {
-        self.0.get(&node).copied().unwrap_or_else(|| NodeName::numbered("node", node))
+        self.nodes.get(&node).copied().unwrap_or_else(|| NodeName::numbered("node", node))
     }
 }
 

@@ -101,6 +101,9 @@ pub struct Summary {
     /// scheme does not use ECN, and in earlier versions' summaries; [`Self::ecn_at`] reads those too.
     #[serde(default)]
     pub ecn: Vec<EcnThresholds>,
+    /// The ports that `ecn` does not describe, because their switch is named in the scenario or does not mark.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ecn_of_switches: Vec<EcnOfSwitch>,
     /// Kmin and Kmax of the 100 Gb/s ports or, if there are none, of the slowest. In a summary without
     /// `ecn` they are for 100 Gb/s, and each port scaled them by its speed.
     #[serde(default)]
@@ -230,7 +233,20 @@ impl Summary {
         sending.saturating_add(receiving)
     }
 
-    /// Kmin and Kmax of a port of this speed on a switch of this `tier`, if the scheme uses ECN.
+    /// Kmin and Kmax of a `port` on a switch of this `tier`, if it marks.
+    pub fn ecn_of_port(
+        &self,
+        tier: Option<crate::Tier>,
+        port: &crate::PortRow,
+    ) -> Option<(u64, u64)> {
+        let own = self
+            .ecn_of_switches
+            .iter()
+            .find(|it| (it.node, it.rate_bps) == (port.node, port.rate_bps));
+        own.map_or_else(|| self.ecn_at(tier, port.rate_bps), |it| it.bytes)
+    }
+
+    /// Kmin and Kmax of a port of this speed on a usual switch of this `tier`, if the scheme uses ECN.
     pub fn ecn_at(&self, tier: Option<crate::Tier>, rate_bps: u64) -> Option<(u64, u64)> {
         if self.ecn.is_empty() {
             let scaled = |bytes: u64| (bytes as f64 * (rate_bps as f64 / 100e9)) as u64;
@@ -275,6 +291,17 @@ pub struct EcnThresholds {
     /// The tier of the ports' switches, if ports of this speed differ between tiers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tier: Option<crate::Tier>,
+}
+
+/// The ECN thresholds of one switch's ports of one speed.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EcnOfSwitch {
+    /// The switch.
+    pub node: u32,
+    /// The ports' speed.
+    pub rate_bps: u64,
+    /// Kmin and Kmax, if the ports mark.
+    pub bytes: Option<(u64, u64)>,
 }
 
 /// Whether a run reached its end.
@@ -399,6 +426,9 @@ pub struct WatchdogCounts {
     /// How many queues the dropping watchdog flushed.
     #[serde(default)]
     pub flushes: u64,
+    /// How many queues the forwarding watchdog let ignore their pauses.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub forwards: u64,
 }
 
 impl WatchdogCounts {
@@ -411,6 +441,7 @@ impl WatchdogCounts {
             Incident::TimedXon | Incident::EarlyXon | Incident::LinkCredit => self.releases += 1,
             Incident::Escape => self.escapes += 1,
             Incident::Flush => self.flushes += 1,
+            Incident::Forward => self.forwards += 1,
             Incident::Restore | Incident::Overrun | Incident::SlowCycle => {}
         }
     }

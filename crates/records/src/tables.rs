@@ -84,6 +84,10 @@ words! {
         SlowLink = "slow_link",
         /// The links between `a` and `b` corrupt bits.
         BitErrors = "bit_errors",
+        /// The host `a` takes packets in at a lower rate.
+        SlowReceiver = "slow_receiver",
+        /// The host `a` gives its NIC data at a lower rate.
+        SlowSender = "slow_sender",
     }
 }
 
@@ -104,7 +108,7 @@ words! {
         Escape = "escape",
         /// A queue was flushed, and what came for it afterwards was discarded.
         Flush = "flush",
-        /// A queue that had been flushed, or a peer that had been cut off, was used again.
+        /// A queue that had been flushed or had ignored its pauses, or a peer that had been cut off, was treated as before.
         Restore = "restore",
         /// The watchdog failed to have a port released within the bound.
         Overrun = "overrun",
@@ -112,6 +116,8 @@ words! {
         SlowCycle = "slow_cycle",
         /// Paused ports formed a cycle, and it is not known whether that was a deadlock.
         UntestedCycle = "untested_cycle",
+        /// A queue began to send in spite of its pauses.
+        Forward = "forward",
     }
 }
 
@@ -141,9 +147,14 @@ impl Incident {
 }
 
 impl FaultKind {
-    /// Whether it leaves links in service, but makes them worse.
+    /// Whether it leaves links in service, but makes them or the host at their end worse.
     pub fn degrades_links(self) -> bool {
-        matches!(self, Self::SlowLink | Self::BitErrors)
+        self.only_slows() || self == Self::BitErrors
+    }
+
+    /// Whether it only lowers a rate, and so excuses no loss.
+    pub fn only_slows(self) -> bool {
+        matches!(self, Self::SlowLink | Self::SlowReceiver | Self::SlowSender)
     }
 
     /// Whether it takes links down, so that routes change.
@@ -601,6 +612,8 @@ tables! {
         trimmed_packets: u64,
         /// The lowest rate of either direction, if a fault or `nic.efficiency` puts it below `rate_bps`.
         least_rate_bps: Option<u64>,
+        /// The name that the scenario gives the port, such as `Ethernet80`.
+        name: Option<Arc<str>>,
     }
 
     /// A port's counters for one priority at the end of the run, if any of them is not zero. Bytes
@@ -684,6 +697,10 @@ tables! {
         b: Option<u32>,
         /// The port of `a`, if only one of the links is cut.
         port: Option<u16>,
+        /// The priority of a pause storm, if it has only one.
+        storm_priority: Option<u8>,
+        /// The rate of a slow link, receiver or sender.
+        slow_rate_bps: Option<u64>,
     }
 
     /// One thing that a watchdog found or did at a port. A deadlock has a row for each port of its

@@ -89,7 +89,7 @@ class PauseMap {
     const count = branches.reduce((sum, branch) => sum + branch.port_count, 0);
     const row = (tag, cells) => element("tr", {}, ...cells.map((cell) => element(tag, {}, cell)));
     const rows = ports.map(([name, port, peer, hops, firstNs, pausedNs]) =>
-      row("td", [`${name} port ${port}`, peer, hops, this.after(firstNs), duration(pausedNs), show("share", pausedNs / Math.max(1, until_ns - from_ns))]));
+      row("td", [`${name} ${PauseMap.portName(port)}`, peer, hops, this.after(firstNs), duration(pausedNs), show("share", pausedNs / Math.max(1, until_ns - from_ns))]));
     const head = element("thead", {}, row("th", ["Port", "Paused by", "Hop", "First paused", "Time paused", "Share of the episode"]));
     const title = ports.length < count ? `The ${ports.length} most paused of its ${counted(count, "port")}` : `Its ${counted(count, "paused port")}`;
     return element("details", {}, element("summary", {}, title), div("scrolls", element("table", {}, head, element("tbody", {}, ...rows))));
@@ -128,8 +128,12 @@ class PauseMap {
     return timeNs > this.episode.from_ns ? `after ${duration(timeNs - this.episode.from_ns)}` : "at the start";
   }
 
+  static portName(port) {
+    return typeof port === "number" ? `port ${port}` : port;
+  }
+
   static port({ name, port, peer, pausedNs }) {
-    return `${name} port ${port} → ${peer}, paused ${duration(pausedNs)}`;
+    return `${name} ${PauseMap.portName(port)} → ${peer}, paused ${duration(pausedNs)}`;
   }
 
   node(node, isNamed) {

@@ -48,12 +48,10 @@ impl Chip {
     /// Returns the chip that limits the Pmax which the tiers of `fabric` share, or else one without limits.
     pub fn limiting_pmax(fabric: &Fabric) -> &'static Self {
         let topology = &fabric.topology;
-        let has_own = |tier| {
-            fabric.settings.switch.tiers().any(|(it, _, own)| it == tier && own.ecn.pmax.is_some())
-        };
+        let has_own = |switch| fabric.tables_of(switch).any(|it| it.settings.ecn.pmax.is_some());
         topology
             .nodes()
-            .filter(|&node| !topology.is_host(node) && !has_own(topology.tier(node)))
+            .filter(|&node| !topology.is_host(node) && !has_own(node))
             .map(|switch| Self::of(fabric.switch_settings(switch).preset.as_deref()))
             .find(|chip| !chip.marking_percentages.is_empty())
             .unwrap_or(&UNKNOWN)

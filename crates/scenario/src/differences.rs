@@ -4,6 +4,7 @@ use serde::Serialize;
 use toml::{Table, Value};
 
 use crate::aliases::canonical_table;
+use crate::document::UNSET;
 use crate::fingerprint::{is_input_name, remove_digest_keys};
 
 /// These keys say which run a scenario is that of, and not what was simulated.
@@ -96,17 +97,25 @@ fn compare(
     after: Option<&Value>,
     found: &mut Vec<Difference>,
 ) {
+    // A key that is left out is unset, and so are all the keys of a table of switches that is left out.
+    let [before, after] = [before, after].map(|it| it.filter(|it| it.as_str() != Some(UNSET)));
     if before == after {
         return;
     }
     let written = |value: Option<&Value>| match value {
-        None => "none".to_owned(),
+        None => UNSET.to_owned(),
         Some(Value::String(text)) => text.clone(),
         Some(other) => other.to_string(),
     };
     match (before, after) {
         (Some(Value::Table(before)), Some(Value::Table(after))) => {
             compare_tables(&format!("{key}."), before, after, found);
+        }
+        (None, Some(Value::Table(after))) if key.starts_with("switch.") => {
+            compare_tables(&format!("{key}."), &Table::new(), after, found);
+        }
+        (Some(Value::Table(before)), None) if key.starts_with("switch.") => {
+            compare_tables(&format!("{key}."), before, &Table::new(), found);
         }
         (Some(Value::Array(before)), Some(Value::Array(after)))
             if before.len() == after.len() && before.iter().all(Value::is_table) =>

@@ -6,6 +6,7 @@ use fabric_model::units::{Bytes, Rate};
 
 use crate::document::{TomlNode, Value};
 use crate::error::Error;
+use crate::presets;
 
 const TABLE: &str = "switch.ecn";
 const BY_RATE: &str = "switch.ecn.by_rate";
@@ -16,11 +17,22 @@ const BY_RATE: &str = "switch.ecn.by_rate";
 /// Otherwise `--set switch.ecn.kmin` would do nothing to a scenario that has such tables. A speed that
 /// the two spell differently, such as `1.6Tbps` and `1600Gbps`, takes the spelling of `upper`.
 pub(crate) fn clear_overridden(lower: &mut TomlNode, upper: &TomlNode) {
-    let Some(TomlNode { value: Value::Table(tables), .. }) = lower.get_mut(BY_RATE) else { return };
-    for table in tables.values_mut() {
-        *table = table.only(|key| upper.get(&format!("{TABLE}.{key}")).is_none());
+    for of_switches in presets::tables_in(upper) {
+        let key = format!("{of_switches}.ecn");
+        if let Some((lower, upper)) = lower.get_mut(&key).zip(upper.get(&key)) {
+            clear_in_table(lower, upper);
+        }
     }
-    let uppers = upper.get(BY_RATE).and_then(|tables| tables.entries().ok());
+}
+
+fn clear_in_table(lower: &mut TomlNode, upper: &TomlNode) {
+    let Some(TomlNode { value: Value::Table(tables), .. }) = lower.get_mut("by_rate") else {
+        return;
+    };
+    for table in tables.values_mut() {
+        *table = table.only(|key| upper.get(key).is_none());
+    }
+    let uppers = upper.get("by_rate").and_then(|tables| tables.entries().ok());
     for spelling in uppers.into_iter().flat_map(|tables| tables.keys()) {
         let rate = spelling.parse::<Rate>().ok();
         let same = tables.keys().find(|key| rate.is_some() && key.parse().ok() == rate).cloned();

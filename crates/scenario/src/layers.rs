@@ -1,5 +1,6 @@
 //! A request as a list of TOML layers, each of which overrides those before it.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use fabric_model::topology::{Tier, Topology};
@@ -172,19 +173,21 @@ impl LayerStack {
             tables.push(layer);
             tables.extend(labels.iter().filter_map(|it| layer.get(&format!("scheme.{it}.set"))));
         }
-        let namings = presets::TABLES.map(|of_switch| {
-            let key = format!("{of_switch}.preset");
-            (of_switch, tables.iter().rposition(|table| table.get(&key).is_some()))
-        });
+        let mut namings = BTreeMap::new();
+        for (position, table) in tables.iter().enumerate() {
+            let names_preset =
+                |of_switch: &String| table.get(&format!("{of_switch}.preset")).is_some();
+            namings.extend(presets::tables_in(table).filter(names_preset).map(|it| (it, position)));
+        }
         // How headroom is shared is the operator's choice, so a preset supplies that only if no layer does.
-        let has_headroom_rule = |of_switch| {
+        let has_headroom_rule = |of_switch: &str| {
             let keys = ["switch", of_switch].map(|it| format!("{it}.shared_headroom"));
             tables.iter().any(|table| keys.iter().any(|key| table.get(key).is_some()))
         };
         let mut merged = TomlNode::table(&self.tables[0].location);
         for (position, table) in tables.iter().enumerate() {
-            for (of_switch, naming) in namings {
-                if naming == Some(position)
+            for (of_switch, naming) in &namings {
+                if *naming == position
                     && let Some(mut preset) =
                         presets::supplied_to(of_switch, table, self.has_profile)?
                 {

@@ -12,8 +12,13 @@ use crate::source::Source;
 
 pub(crate) const KEY: &str = "switch.preset";
 
-/// The tables that can name a preset.
-pub(crate) const TABLES: [&str; 4] = ["switch", "switch.leaf", "switch.spine", "switch.core"];
+/// Returns the keys of the tables in `layer` that describe switches, and so can name a preset.
+pub(crate) fn tables_in(layer: &TomlNode) -> impl Iterator<Item = String> {
+    let named = layer.get("switch.named").and_then(|it| it.entries().ok()).into_iter().flatten();
+    let shared = ["switch", "switch.leaf", "switch.spine", "switch.core"].map(str::to_owned);
+    let all = shared.into_iter().chain(named.map(|(name, _)| format!("switch.named.{name}")));
+    all.filter(|table| layer.get(table).is_some())
+}
 
 pub(crate) const PRESETS: [(&str, &str); 9] = [
     ("tomahawk-2", include_str!("../presets/tomahawk-2.toml")),
@@ -45,7 +50,7 @@ pub(crate) fn named_in(layer: &TomlNode) -> Result<Option<TomlNode>, Error> {
     named_at(KEY, layer)
 }
 
-/// Returns the settings that `layer` gives the `table` of `[switch]` or of one tier by naming a preset there.
+/// Returns the settings that `layer` gives the `table` of `[switch]`, of a tier or of named switches by naming a preset there.
 pub(crate) fn supplied_to(
     table: &str,
     layer: &TomlNode,

@@ -39,8 +39,8 @@ pub(crate) fn scaled_down(experiment: Experiment, scale: u32) -> Result<Experime
     let refusal =
         |problem| Error::new(format!("at --scale {scale}, {problem}"), "change that, or the scale");
     let Experiment { fabric, flows, steps, tags } = experiment;
-    if let Some((_, name, _)) = fabric.settings.switch.tiers().next() {
-        return Err(refusal(format!("a fabric has one kind of switch, and no `switch.{name}`")));
+    if let Some(table) = fabric.settings.switch.own_tables().next() {
+        return Err(refusal(format!("a fabric has one kind of switch, and no `{}`", table.key())));
     }
     let shared_headroom = shared_headroom_as_share(&fabric);
     let Fabric {
@@ -75,7 +75,10 @@ pub(crate) fn scaled_down(experiment: Experiment, scale: u32) -> Result<Experime
     let mut scaled = Experiment::new(topology, settings, scheme, traffic, seed)
         .map_err(|invalid| refusal(invalid.to_string()))?;
     for fault in &mut faults {
-        if let FaultKind::SlowLink { rate, .. } = &mut fault.kind {
+        if let FaultKind::SlowLink { rate, .. }
+        | FaultKind::SlowReceiver(rate)
+        | FaultKind::SlowSender(rate) = &mut fault.kind
+        {
             *rate = *rate * factor;
         }
     }

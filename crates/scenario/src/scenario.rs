@@ -15,6 +15,7 @@ use crate::advise::AdviseTable;
 use crate::bill::{Bill, Prices};
 use crate::document::TomlNode;
 use crate::error::Error;
+use crate::faults::check_storms;
 use crate::file::ScenarioFile;
 use crate::layers::LayerStack;
 use crate::loader::{Loader, StaticInputs};
@@ -76,9 +77,11 @@ impl Scenario {
         let (mut inputs, mut warnings) =
             (static_inputs.inputs.clone(), static_inputs.warnings.clone());
         warnings.extend(warnings::implied_profile(&layers, &root));
+        warnings.extend(file.servers.as_ref().and_then(|it| it.warning_of_pcie(topology, &root)));
         file.generators.import(&root, &mut inputs, &mut warnings)?;
 
         let faults = file.faults.import(&root, topology, &mut inputs, &mut warnings)?;
+        check_storms(&faults, variants.iter().map(|it| &it.settings), &root)?;
         let mut tried = Vec::new();
         for variant in &mut variants {
             if let Some(latency) = switch_latency.filter(|_| !variant.is_given("switch.latency")) {

@@ -116,9 +116,9 @@ fn by_spelling(name: &str, known: &[&str], aliases: Option<&AliasGroup>) -> Opti
 /// Suggests the other tables that have a key or a table of this name.
 fn in_other_tables(name: &str) -> Option<String> {
     static KEYS: LazyLock<BTreeSet<String>> = LazyLock::new(crate::schema::all_keys);
-    // The keys of one speed or of one tier repeat those of `[switch]`.
+    // The keys of one speed, tier or switch repeat those of `[switch]`.
     let repeats = |key: &str| {
-        ["by_rate.", "switch.leaf.", "switch.spine.", "switch.core."]
+        ["by_rate.", "switch.leaf.", "switch.spine.", "switch.core.", "switch.named."]
             .iter()
             .any(|it| key.contains(it))
     };

@@ -319,18 +319,17 @@ fn preset_under_profile(fabric: &Fabric, written: &TomlNode) -> Option<Warning> 
 /// A profile's headroom is that of the simulator which it imitates, and is no mistake of the user's.
 fn short_headroom(fabric: &Fabric, written: &TomlNode) -> Option<Warning> {
     let mut given =
-        presets::TABLES.iter().filter_map(|table| written.get(&format!("{table}.headroom")));
+        presets::tables_in(written).filter_map(|table| written.get(&format!("{table}.headroom")));
     given.find(|node| !profiles::contains(&node.location))?;
     let (switch, port, Shortfall { given, needed }) =
         fabric.worst_headroom_shortfall(|it| it.own)?;
-    let [key, _] = fabric.settings.switch.headroom_keys(fabric.topology.tier(switch));
-    let switch = fabric.topology.name(switch);
+    let [key, _] = fabric.headroom_keys(switch);
+    let (port, switch) = (fabric.topology.port_name(switch, port), fabric.topology.name(switch));
     let (given, needed) = rounded_apart(given, needed);
     let text = format!(
-        "`{key}` gives port {} of {switch} only {given}, but up to {needed} can \
+        "`{key}` gives {port} of {switch} only {given}, but up to {needed} can \
          arrive there after it has sent XOFF, so lossless packets may be dropped; \"auto\" gives \
-         enough",
-        port.number()
+         enough"
     );
     Some(Warning { keys: &["switch.headroom", "switch"], text })
 }
@@ -338,7 +337,7 @@ fn short_headroom(fabric: &Fabric, written: &TomlNode) -> Option<Warning> {
 fn short_shared_headroom(fabric: &Fabric) -> Option<Warning> {
     let (switch, port, Shortfall { given, needed }) =
         fabric.worst_headroom_shortfall(|it| it.pool)?;
-    let [_, key] = fabric.settings.switch.headroom_keys(fabric.topology.tier(switch));
+    let [_, key] = fabric.headroom_keys(switch);
     let settings = fabric.switch_settings(switch);
     let switch = fabric.topology.name(switch);
     let owner = match settings.slices {
@@ -382,13 +381,8 @@ fn kmin_out_of_reach(fabric: &Fabric, label: &str) -> Vec<Warning> {
         };
         let switches = || depths.iter().map(|&(_, node)| node).filter(|&node| has_such_port(node));
         let key_at = |node| {
-            let mut tiers = fabric.settings.switch.tiers();
-            match tiers
-                .find(|(tier, _, own)| *tier == topology.tier(node) && own.ecn.kmin.is_some())
-            {
-                Some((_, name, _)) => format!("switch.{name}.ecn.kmin"),
-                None => "switch.ecn.kmin".to_owned(),
-            }
+            fabric
+                .key_at(node, "ecn.kmin", |own| own.ecn.thresholds().given_for(rate).kmin.is_some())
         };
         let trimming =
             switches().filter_map(|it| Some((fabric.trimming_threshold(it, rate, false)?, it)));

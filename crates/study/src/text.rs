@@ -40,7 +40,7 @@ pub(crate) fn describe_ecn(thresholds: &[EcnThresholds]) -> Option<String> {
         });
         let (kmin, kmax) = (Bytes(ecn.kmin_bytes), Bytes(ecn.kmax_bytes));
         InForce {
-            ports: PortGroup { rate, tier },
+            ports: PortGroup { rate, tier, switch: None },
             value: PortEcn { rate, kmin, kmax, pmax: ecn.pmax },
         }
     };

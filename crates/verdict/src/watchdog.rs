@@ -21,6 +21,8 @@ pub struct WatchdogActions {
     pub cut_offs: u64,
     /// How many queues the dropping watchdog flushed.
     pub flushes: u64,
+    /// How many queues the forwarding watchdog let ignore their pauses.
+    pub forwards: u64,
     /// On how many cycles of pauses it acted that may or may not have been deadlocks.
     pub untested_cycles: u64,
 }
@@ -28,11 +30,12 @@ pub struct WatchdogActions {
 impl WatchdogActions {
     /// What the watchdog did in the run with this `summary`.
     pub fn of(summary: &Summary) -> Self {
-        let WatchdogCounts { storms, releases, escapes, flushes, untested_cycles, .. } =
-            summary.watchdog;
+        let WatchdogCounts {
+            storms, releases, escapes, flushes, forwards, untested_cycles, ..
+        } = summary.watchdog;
         let is_lossless = summary.watchdog_action.as_deref() == Some("lossless");
         let cut_offs = if is_lossless { storms } else { 0 };
-        Self { releases, escapes, cut_offs, flushes, untested_cycles }
+        Self { releases, escapes, cut_offs, flushes, forwards, untested_cycles }
     }
 
     /// Adds up what it did in several runs.
@@ -42,6 +45,7 @@ impl WatchdogActions {
             escapes: sum.escapes.saturating_add(next.escapes),
             cut_offs: sum.cut_offs.saturating_add(next.cut_offs),
             flushes: sum.flushes.saturating_add(next.flushes),
+            forwards: sum.forwards.saturating_add(next.forwards),
             untested_cycles: sum.untested_cycles.saturating_add(next.untested_cycles),
         })
     }
@@ -104,6 +108,12 @@ pub(super) fn notes(results: &[SchemeResult]) -> Vec<String> {
         if watchdog.flushes > 0 {
             let queues = counted(watchdog.flushes, "queue");
             notes.push(format!("Under {scheme}, the watchdog flushed {queues}{over}."));
+        }
+        if watchdog.forwards > 0 {
+            let queues = counted(watchdog.forwards, "queue");
+            notes.push(format!(
+                "Under {scheme}, the watchdog let {queues} send while paused{over}."
+            ));
         }
     }
     if lossless_caution(results).is_some() {

@@ -6,7 +6,16 @@ const UNEXPLAINED: [&str; 1] = ["drops that no fault explains"];
 
 /// From 10 µs until 20 µs.
 fn fault(kind: FaultKind, a: u32, b: Option<u32>) -> FaultRow {
-    FaultRow { from_ns: 10_000, until_ns: Some(20_000), kind, a, b, port: None }
+    FaultRow {
+        from_ns: 10_000,
+        until_ns: Some(20_000),
+        kind,
+        a,
+        b,
+        port: None,
+        storm_priority: None,
+        slow_rate_bps: None,
+    }
 }
 
 /// `NEAR` drops a packet for host 1, at its first link to `FAR`.

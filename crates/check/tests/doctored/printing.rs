@@ -24,6 +24,8 @@ fn troubled() -> Records {
         a: FAR,
         b: None,
         port: None,
+        storm_priority: None,
+        slow_rate_bps: None,
     }];
 
     run.deliveries.push(run.deliveries[0].clone());

@@ -136,6 +136,7 @@ fn port(node: u32, port: u16, peer: u32) -> PortRow {
         delay_ps: 1_000_000,
         loss_ppb: 0,
         least_rate_bps: None,
+        name: None,
         sent_packets: 0,
         sent_bytes: 0,
         received_packets: 0,

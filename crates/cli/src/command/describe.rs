@@ -155,6 +155,9 @@ fn thresholds(label: &str, fabric: &Fabric) -> String {
         all => all.iter().map(|ecn| format!("Under {label}, ECN has {ecn}.")).collect(),
     };
     lines.extend(
+        fabric.switches_without_ecn().map(|it| format!("Under {label}, ECN is off on {it}.")),
+    );
+    lines.extend(
         fabric.scaled_alphas().map(|it| format!("Under {label}, the buffer's alpha is {it}.")),
     );
     let routing = &fabric.settings.routing;

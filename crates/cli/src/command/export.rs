@@ -43,9 +43,9 @@ struct FileArgs {
     /// Leave out all from this simulated time on
     #[arg(long, value_name = "TIME")]
     until: Option<Duration>,
-    /// pcap: the port to capture, in both directions, such as leaf-4:1; a host's needs no number
-    #[arg(long, value_name = "NODE[:PORT]", value_parser = parse_port, conflicts_with = "nodes")]
-    port: Option<(String, Option<u16>)>,
+    /// pcap: the port to capture, in both directions, such as leaf-4:1 or tor-a:Ethernet80; a host's needs no number
+    #[arg(long, value_name = "NODE[:PORT]", conflicts_with = "nodes")]
+    port: Option<String>,
     /// pcap: keep only this much of each frame; 64 keeps every header
     // Off by default, so that frames are whole. Use it for a long capture, since a busy 100 Gb/s
     // port makes 12 MB in a millisecond (docs/exports.md). The saving was not measured. The nearest
@@ -65,11 +65,6 @@ impl Args {
     pub fn threads(&self) -> Option<NonZeroUsize> {
         self.file.threads
     }
-}
-
-fn parse_port(text: &str) -> Result<(String, Option<u16>), std::num::ParseIntError> {
-    let (node, port) = text.split_once(':').map_or((text, None), |(node, port)| (node, Some(port)));
-    Ok((node.to_owned(), port.map(str::parse).transpose()?))
 }
 
 pub fn export(Args { run, table, stored, file }: &Args) -> Outcome {
@@ -111,10 +106,13 @@ impl FileArgs {
 
     fn capture(&self, run: &Run) -> Outcome {
         let missing = || Failure::bad_input("say which port to capture, as in --port leaf-0:1");
-        let (name, port) = self.port.clone().ok_or_else(missing)?;
-        let [node] = find_nodes(run, &name)?[..] else {
+        let text = self.port.as_deref().ok_or_else(missing)?;
+        let (name, port) =
+            text.split_once(':').map_or((text, None), |(node, port)| (node, Some(port)));
+        let [node] = find_nodes(run, name)?[..] else {
             return Err(Failure::bad_input(format!("`{name}` names several nodes; name one")));
         };
+        let port = port.map(|it| fabric_export::find_port(run, node, it)).transpose()?;
         let snap_length = self.snap.unwrap_or(u16::MAX).into();
         let threads = usable_cores(self.threads);
         let capture = Capture { node, port, span: self.span()?, snap_length, threads };

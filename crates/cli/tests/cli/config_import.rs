@@ -148,12 +148,38 @@ fn replace_load(test_dir: &TestDir, name: &str, load: &str) {
 
 #[test]
 fn export_followed_by_import_gives_the_digest_of_the_rounded_scenario() {
-    let acted = check_seeds("IMPORT_SEEDS", seeds("IMPORT_SEEDS", 0..40), |seed| {
+    assert_round_trips("IMPORT_SEEDS", |_| String::new());
+}
+
+#[test]
+fn export_followed_by_import_keeps_the_settings_of_tiers_and_named_switches() {
+    assert_round_trips("MIXED_IMPORT_SEEDS", |seed| {
+        let rng = &mut Rng::with_seed(!seed);
+        let choices = [
+            &["ecn.enabled = false", "ecn = { kmin = '3kB', kmax = '21kB', pmax = 0.33 }"][..],
+            &["alpha = 0.02", "alpha = 0.3", "xoff = '25kB'"],
+            &["buffer = '21MB'"],
+            &["reserve = '1kB'", "lossy_alpha = 0.3"],
+        ];
+        let table = |name| {
+            let keys = choices.iter().filter_map(|it| it.get(rng.usize(..2 * it.len())));
+            format!("[switch.{name}]\n{}", String::from_iter(keys.map(|it| format!("{it}\n"))))
+        };
+        ["leaf", "named.leaf-0"].map(table).concat()
+    });
+}
+
+/// `variable` chooses the seeds, and `draw_tables` adds to the scenario of each.
+fn assert_round_trips(variable: &str, draw_tables: fn(u64) -> String) {
+    let acted = check_seeds(variable, seeds(variable, 0..40), |seed| {
         let (test_dir, rng) = (TestDir::new(), &mut Rng::with_seed(seed));
         let (scheme, priority) = (pick(rng, &["dcqcn", "dcqcn", "pfc-only"]), rng.u8(2..5));
         let (topology, has_servers) = topology(rng);
         let load = load(has_servers, priority);
-        test_dir.write("original.toml", settings(rng, priority) + &topology + &load);
+        test_dir.write(
+            "original.toml",
+            settings(rng, priority) + &topology + &load + &draw_tables(seed),
+        );
         test_dir
             .call(&format!("config export original.toml --scheme {scheme} --out files"))
             .exits(0);
@@ -446,7 +472,7 @@ fn an_imported_fabric_runs_as_it_is_and_keeps_its_names_in_inputs_and_outputs() 
     test_dir.call("run new/rack.toml --flows flows.csv --faults faults.csv --out out").exits(0);
     let run = test_dir.run_folder("out", "dcqcn", 1);
     assert_eq!(run.column("messages", "src").iter().sum::<u64>(), 2 + 1);
-    assert!(run.export("counters").contains("gpu03,1,3,ethtool -S,tx_prio3_packets,1,"));
+    assert!(run.export("counters").contains("gpu03,eth2,3,ethtool -S,tx_prio3_packets,1,"));
     test_dir.call(&format!("export {} pcap --port tor-b:2 --out port.pcap", run.dir)).exits(0);
 
     // An export of it has the same names.

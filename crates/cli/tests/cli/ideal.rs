@@ -36,6 +36,7 @@ mod link_order;
 mod live;
 mod mixed_switches;
 mod namespace;
+mod odd_hosts;
 mod pause_bound;
 mod pcap;
 mod perfetto;

@@ -55,11 +55,13 @@ mod mistakes;
 mod mixed_switches;
 #[cfg(target_os = "linux")]
 mod named_loads;
+mod named_switches;
 mod namespace;
 mod nccl;
 mod nccl_tests;
 mod networks;
 mod notebooks;
+mod odd_hosts;
 mod one_screen;
 mod outdated;
 mod own_files;

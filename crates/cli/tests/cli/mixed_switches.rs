@@ -75,7 +75,9 @@ fn a_tier_that_cannot_work_is_refused_at_its_own_key() {
             .complains(words);
     }
     let export = test_dir.call("config export scenario.toml --format sonic --out files");
-    export.exits(2).complains("one kind of switch");
+    export.exits(0);
+    let switches = std::fs::read_to_string(test_dir.path("files/switches.csv")).unwrap();
+    assert_eq!(switches.matches("jericho-3").count(), 2);
     test_dir.call("describe scenario.toml").exits(0).prints("jericho-3");
 }
 

@@ -75,8 +75,9 @@ fn role(tier: Tier) -> &'static str {
 }
 
 fn switch_list(fabric: &Fabric) -> File {
-    let (topology, settings) = (&fabric.topology, &fabric.settings.switch);
+    let topology = &fabric.topology;
     let row = |switch| {
+        let settings = fabric.switch_settings(switch);
         let mut by_speed = BTreeMap::new();
         for port in topology.ports(switch) {
             by_speed.entry(ports::megabits(port.cable.rate)).or_insert((0, port.cable.rate)).0 += 1;
@@ -141,7 +142,7 @@ fn graph(fabric: &Fabric, cables: &[Cable], style: PortStyle) -> Vec<String> {
 
 /// Returns what was assumed of the switch or the GPU server that `node` is or belongs to.
 fn hardware(fabric: &Fabric, node: NodeId) -> Vec<(&'static str, String)> {
-    let (topology, switch) = (&fabric.topology, &fabric.settings.switch);
+    let (topology, switch) = (&fabric.topology, fabric.switch_settings(node));
     let mut all = Vec::new();
     if !topology.is_host(node) {
         all.extend(switch.preset.clone().map(|chip| ("chip", chip)));
@@ -154,6 +155,8 @@ fn hardware(fabric: &Fabric, node: NodeId) -> Vec<(&'static str, String)> {
         let domain = topology.domains().next().map_or(1, |it| topology.hosts_of_domain(it).len());
         all.push(("gpus", topology.hosts_of(server).len().to_string()));
         all.push(("domain", domain.to_string()));
+        let mut limits = topology.hosts_of(server).iter().filter_map(|&it| topology.pcie_limit(it));
+        all.extend(limits.next().map(|rate| ("pcie_rate", rate.to_string())));
         if let Some(scale_up) = topology.scale_up() {
             all.push(("scale_up_rate", scale_up.rate.to_string()));
             all.push(("scale_up_latency", scale_up.latency.to_string()));

@@ -20,7 +20,7 @@ use serde_json::Value as Json;
 
 use super::Format::{self, Mlxconfig, Nccl, Nvue, Sonic};
 use super::{nccl, nvue, ports, sonic};
-use crate::rounding::{Rounding, Roundings, is_spectrum};
+use crate::rounding::{Rounding, Roundings, is_spectrum, own_tables};
 use crate::{classes, nvidia};
 
 const SWITCHES: &[Format] = &[Sonic, Nvue];
@@ -95,12 +95,14 @@ pub fn omissions(experiment: &Experiment, label: &str) -> Vec<Omission> {
         reason: gap.reason.clone(),
         is_lossless_watchdog: sharing.iter().any(|account| account.key == "watchdog.action"),
     });
-    let roundings = Roundings::of_assumptions(&experiment.fabric).changes.into_iter();
-    let rounded = roundings.map(|Rounding { key, from, to, reason }| Omission {
-        settings: vec![format!("{key}={from}")],
-        reason: format!("An export makes it {to}, because {reason}."),
-        is_lossless_watchdog: false,
-    });
+    let mut roundings = Roundings::of_assumptions(&experiment.fabric);
+    roundings.extend(Roundings::of_own_tables(&experiment.fabric, |_| true));
+    let rounded =
+        roundings.changes.into_iter().map(|Rounding { key, from, to, reason }| Omission {
+            settings: vec![format!("{key}={from}")],
+            reason: format!("An export makes it {to}, because {reason}."),
+            is_lossless_watchdog: false,
+        });
     missing.chain(rounded).collect()
 }
 
@@ -126,6 +128,10 @@ const UNUSED: Outcome = Outcome(Fate::Unused, Vec::new());
 
 fn written(formats: &'static [Format]) -> Outcome {
     Outcome(Fate::Written(formats), Vec::new())
+}
+
+fn unknown() -> Outcome {
+    Outcome(Fate::Unknown, Vec::new()).but(ALL, "The export does not know this setting.")
 }
 
 /// Returns the outcome of a setting that no format carries. Whoever exports any format is told.
@@ -214,17 +220,19 @@ pub fn accounts(experiment: &Experiment, label: &str) -> Vec<Account> {
         |settings: &Settings| leaves(&serde_json::to_value(settings).expect("it is plain data"));
     let usual = of(&Settings::default());
     let mut given = of(settings);
-    for (_, tier, _) in settings.switch.tiers() {
-        let key = format!("switch.{tier}");
-        given.retain(|leaf| !leaf.0.starts_with(&key));
-        let reason = "The export has one kind of switch, and refuses a tier's table. Export each tier \
-                      from a scenario that has that tier's keys in `[switch]`.";
-        add(&key, "{...}".to_owned(), false, missing(reason));
+    for table in settings.switch.own_tables() {
+        given.retain(|leaf| !leaf.0.starts_with(&format!("{}.", table.key())));
+    }
+    for (table, switches) in own_tables(fabric) {
+        let settings = &fabric.settings_like(switches[0]);
+        let own = leaves(&serde_json::to_value(table.settings).expect("it is plain data"));
+        for (name, value) in own.into_iter().filter(|leaf| leaf.1 != "none") {
+            let outcome = Facts { settings, ..facts }.switch(&name).unwrap_or_else(unknown);
+            add(&format!("{}.{name}", table.key()), value, false, outcome);
+        }
     }
     for leaf in given {
-        let outcome = facts.setting(&leaf.0).unwrap_or_else(|| {
-            Outcome(Fate::Unknown, Vec::new()).but(ALL, "The export does not know this setting.")
-        });
+        let outcome = facts.setting(&leaf.0).unwrap_or_else(unknown);
         add(&leaf.0, leaf.1.clone(), usual.contains(&leaf), outcome);
     }
     accounts
@@ -405,7 +413,7 @@ impl Facts<'_> {
                 &[Sonic],
                 "A SONiC queue has one threshold, so one that trims or has a limit has only that depth.",
             ),
-            _ if key.starts_with("ecn.") && matches!(key.rsplit('.').next(), Some("kmin" | "kmax" | "pmax")) => {
+            _ if key.starts_with("ecn.") && matches!(key.rsplit('.').next(), Some("enabled" | "kmin" | "kmax" | "pmax")) => {
                 written(SWITCHES).only_if(self.fabric.needs.marking.is_some())
             }
             _ => self.pfc_threshold(key)?.only_if(self.has_pfc),
@@ -525,7 +533,7 @@ impl Facts<'_> {
 
     fn watchdog(&self, key: &str) -> Option<Outcome> {
         let watchdog = &self.settings.watchdog;
-        let drops = watchdog.action == WatchdogAction::Drop;
+        let drops = watchdog.is_timed();
         Some(match key {
             "action" | "bound" if watchdog.is_lossless() => missing(&format!(
                 "No switch has the lossless watchdog. The files turn on the usual one, which drops a \
@@ -534,6 +542,8 @@ impl Facts<'_> {
                  watchdog.detection_time={time}`.",
                 time = sonic::USUAL_WATCHDOG_TIME
             )),
+            "action" if watchdog.action == WatchdogAction::Forward => written(&[Sonic])
+                .but(&[Nvue], "These commands turn on the watchdog of Cumulus Linux, which drops."),
             "action" => written(SWITCHES),
             "bound" => ASSUMED.but_if(
                 drops && watchdog.detection() > watchdog.bound,

@@ -15,12 +15,11 @@ mod ports;
 mod sonic;
 
 use std::fmt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::str::FromStr;
 
 use fabric_model::Experiment;
-use fabric_model::invalid::Invalid;
-use fabric_scenario::{Error, Request, Resolved, Scenario};
+use fabric_scenario::{Error, Resolved, Scenario};
 
 pub use coverage::{Account, Fate, Gap, Omission, accounts, omissions};
 
@@ -88,14 +87,6 @@ impl File {
     }
 }
 
-/// Returns whether the export refuses the first scheme of the scenario at `path`, because its tiers have
-/// switches of different kinds.
-pub fn has_mixed_switches(path: &Path) -> bool {
-    let request = Request { scenario: Some(path.to_owned()), ..Request::default() };
-    let built = Scenario::load(&request).and_then(|it| it.build(&it.labels()[0], it.seed()));
-    built.is_ok_and(|experiment| experiment.fabric.settings.switch.tiers().next().is_some())
-}
-
 /// One scheme of a scenario, rounded to what hardware accepts and ready to be written.
 #[derive(Debug)]
 pub struct Export {
@@ -116,16 +107,17 @@ impl Export {
     ) -> Result<Self, E> {
         let build = |scenario: &S| scenario.as_ref().build(label, scenario.as_ref().seed());
         let fabric = build(&load(&Overrides::new())?)?.fabric;
-        if let Some((_, tier, _)) = fabric.settings.switch.tiers().next() {
-            let problem = format!("the export has one kind of switch, but `switch.{tier}` is set");
-            let remedy = "export each tier from a scenario that has that tier's keys in `[switch]`";
-            return Err(Error::from(Invalid::new(&[], problem, remedy)).into());
-        }
         // A scheme's default thresholds can depend on the path MTU, so that is rounded first.
         let mut all = Roundings::of_assumptions(&fabric);
         let choices = Roundings::of_choices(&build(&load(&all.overrides)?)?, label);
-        all.overrides.extend(choices.overrides);
-        all.changes.extend(choices.changes);
+        all.extend(choices);
+        // Named switches inherit from their tiers, which inherit from `[switch]`, so each is rounded after those.
+        for are_named in [false, true] {
+            if fabric.settings.switch.own_tables().any(|it| it.tier.is_none() == are_named) {
+                let fabric = build(&load(&all.overrides)?)?.fabric;
+                all.extend(Roundings::of_own_tables(&fabric, |it| it.tier.is_none() == are_named));
+            }
+        }
 
         let loaded = load(&all.overrides)?;
         let scenario = loaded.as_ref();

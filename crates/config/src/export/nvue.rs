@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 
 use fabric_model::Fabric;
 use fabric_model::ecn::PortEcn;
-use fabric_model::ids::{NodeId, Priority, PrioritySet};
-use fabric_model::settings::{Balance, Headroom, WatchdogAction};
+use fabric_model::ids::{NodeId, PortId, Priority, PrioritySet};
+use fabric_model::settings::{Balance, Headroom};
 use fabric_model::units::{Bytes, Rate};
 use itertools::Itertools;
 
 use super::ports::{self, SwitchPort};
 use super::{Export, File};
-use crate::{classes, names};
+use crate::classes;
+use crate::names::{self, PortStyle};
 
 /// The XOFF threshold that a Spectrum has in a port's own buffer unless it is told otherwise.
 pub(super) const USUAL_THRESHOLD: Bytes = Bytes(19_456);
@@ -19,6 +20,7 @@ pub(super) const USUAL_THRESHOLD: Bytes = Bytes(19_456);
 /// The commands for one switch, while they are being written.
 struct Script<'a> {
     fabric: &'a Fabric,
+    switch: NodeId,
     data_priorities: PrioritySet,
     ports: Vec<SwitchPort>,
     lines: Vec<String>,
@@ -33,7 +35,7 @@ pub(super) fn files(export: &Export) -> Vec<File> {
         let mut lines = vec!["#!/bin/sh -e".to_owned()];
         lines.extend(export.heading(&format!("The QoS of {name}")));
         let mut script =
-            Script { fabric, data_priorities, ports: ports::of(fabric, switch), lines };
+            Script { fabric, switch, data_priorities, ports: ports::of(fabric, switch), lines };
         script.add_links();
         script.add_buffers();
         script.add_classes(percentages);
@@ -62,18 +64,25 @@ impl Script<'_> {
 
     /// Groups the ports by `key`, leaves out those that have none, and names each group as NVUE does.
     fn grouped<K: Ord>(&self, key: impl Fn(&SwitchPort) -> Option<K>) -> Vec<(K, String)> {
-        let mut groups = BTreeMap::<K, Vec<u16>>::new();
+        let mut groups = BTreeMap::<K, Vec<PortId>>::new();
         for port in &self.ports {
             if let Some(key) = key(port) {
-                groups.entry(key).or_default().push(port.id.number());
+                groups.entry(key).or_default().push(port.id);
             }
         }
-        let name = |run: &[u16]| match run {
-            [first, .., last] => format!("swp{first}-{last}"),
-            _ => format!("swp{}", run[0]),
+        let name = |port| names::port(&self.fabric.topology, self.switch, port, PortStyle::Cumulus);
+        let number = |name: &str| name.strip_prefix("swp")?.parse::<u32>().ok();
+        let follows = |a: &String, b: &String| {
+            number(a).zip(number(b)).is_some_and(|(a, b)| b.checked_sub(a) == Some(1))
         };
-        let names = |numbers: Vec<u16>| numbers.chunk_by(|a, b| a + 1 == *b).map(name).join(",");
-        groups.into_iter().map(|(key, numbers)| (key, names(numbers))).collect()
+        let range = |run: &[String]| match run {
+            [first, .., last] => format!("{first}-{}", &last["swp".len()..]),
+            _ => run[0].clone(),
+        };
+        let names = |ports: Vec<PortId>| {
+            Vec::from_iter(ports.into_iter().map(name)).chunk_by(follows).map(range).join(",")
+        };
+        groups.into_iter().map(|(key, ports)| (key, names(ports))).collect()
     }
 
     fn set_on_ports(&mut self, is_chosen: impl Fn(&SwitchPort) -> bool, setting: &str) {
@@ -96,12 +105,11 @@ impl Script<'_> {
 
     fn add_buffers(&mut self) {
         const BUFFERS: &str = "qos advance-buffer-config default-global";
-        let settings = &self.fabric.settings;
+        let (settings, switch) = (&self.fabric.settings, self.fabric.switch_settings(self.switch));
         // The usual RoCE modes give RoCE half of the buffer, and the model has one pool for all traffic.
         // Without any mode, there is one lossy pool.
         if !self.lossless().is_empty() {
             self.set("qos roce mode lossless-single-ipool");
-            let switch = &settings.switch;
             let alpha =
                 if switch.xoff.is_some() { "alpha_0".into() } else { alpha_name(switch.alpha) };
             self.set(format!("{BUFFERS} ingress-lossless-buffer shared-alpha {alpha}"));
@@ -110,7 +118,7 @@ impl Script<'_> {
         }
         let lossy = classes::all().filter(|&it| !self.lossless().contains(it)).join(",");
         if !lossy.is_empty() {
-            let alpha = alpha_name(settings.switch.lossy_alpha);
+            let alpha = alpha_name(switch.lossy_alpha);
             self.set(format!(
                 "{BUFFERS} egress-lossy-buffer traffic-class {lossy} shared-alpha {alpha}"
             ));
@@ -144,7 +152,7 @@ impl Script<'_> {
         if self.lossless().is_empty() {
             return;
         }
-        let switch = &self.fabric.settings.switch;
+        let switch = self.fabric.switch_settings(self.switch);
         let lossless = self.lossless().iter().join(",");
         self.set(format!("qos pfc default-global switch-priority {lossless}"));
         // A static threshold is one in the port's own buffer, with no share of the pool. Otherwise NVIDIA
@@ -174,9 +182,9 @@ impl Script<'_> {
         if self.lossless().is_empty() || !watchdog.is_on() {
             return;
         }
-        let detection = match watchdog.action {
-            WatchdogAction::Drop => watchdog.detection(),
-            _ => super::sonic::USUAL_WATCHDOG_TIME,
+        let detection = match watchdog.is_timed() {
+            true => watchdog.detection(),
+            false => super::sonic::USUAL_WATCHDOG_TIME,
         };
         // The watchdog acts after so many polls, each of which takes at least 100 ms.
         let millis = detection.as_nanos() / 1_000_000;

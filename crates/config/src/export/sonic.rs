@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use fabric_model::ids::{NodeId, Priority, PrioritySet};
-use fabric_model::settings::WatchdogAction;
+use fabric_model::settings::{SwitchSettings, WatchdogAction};
 use fabric_model::units::{Bytes, Duration};
 use fabric_model::{Experiment, Fabric};
 use itertools::Itertools;
@@ -34,6 +34,7 @@ type Row = BTreeMap<String, String>;
 /// The patch for one switch, while it is being written.
 struct Patch<'a> {
     fabric: &'a Fabric,
+    settings: &'a SwitchSettings,
     data_priorities: PrioritySet,
     tables: BTreeMap<&'static str, BTreeMap<String, Row>>,
 }
@@ -43,7 +44,8 @@ pub(super) fn files(export: &Export) -> Vec<File> {
     let data_priorities = classes::of_data(&export.experiment);
     let weights = classes::weights(&export.experiment);
     let file = |switch| {
-        let mut patch = Patch { fabric, data_priorities, tables: BTreeMap::new() };
+        let settings = fabric.switch_settings(switch);
+        let mut patch = Patch { fabric, settings, data_priorities, tables: BTreeMap::new() };
         patch.add_switch(switch, weights);
         let json = serde_json::to_string_pretty(&patch.tables).expect("it holds only strings");
         let name = names::device(&fabric.topology, switch);
@@ -107,7 +109,7 @@ impl Patch<'_> {
     /// Adds the pools, and the profiles that every port shares. The model has one pool for lossless and
     /// lossy packets, and limits the first at their ingress only and the second at their egress only.
     fn add_pools(&mut self, switch: NodeId) {
-        let settings = &self.fabric.settings.switch;
+        let settings = self.settings;
         let slices = self.fabric.buffer_layout(switch);
         let shared: u64 = slices.iter().map(|slice| slice.pool().0).sum();
         let (mut size, whole) = (shared, settings.buffer.0);
@@ -184,7 +186,7 @@ impl Patch<'_> {
     }
 
     fn add_trimming(&mut self) {
-        let trimming = &self.fabric.settings.switch.trimming;
+        let trimming = &self.settings.trimming;
         if trimming.enabled {
             let (size, priority) = (trimming.size.0, trimming.priority);
             let dscp = classes::dscp(priority);
@@ -207,7 +209,7 @@ impl Patch<'_> {
 
     /// A Spectrum also limits what a whole port takes of each pool, and the model does not.
     fn add_port_profiles(&mut self, name: &str) {
-        if is_spectrum(&self.fabric.settings.switch) {
+        if is_spectrum(self.settings) {
             for (table, profiles) in [
                 ("BUFFER_PORT_INGRESS_PROFILE_LIST", "ingress_lossless_profile"),
                 (
@@ -231,7 +233,7 @@ impl Patch<'_> {
         if self.lossless().is_empty() {
             return;
         }
-        let switch = &self.fabric.settings.switch;
+        let switch = self.settings;
         let profile = format!("pg_lossless_{}_{metres}m_profile", ports::megabits(port.rate));
         match switch.xoff {
             Some(xoff) => self.add_profile(&profile, INGRESS_POOL, ("static_th", &xoff.0)),
@@ -290,7 +292,7 @@ impl Patch<'_> {
         if self.lossless().contains(priority) {
             return "egress_lossless_profile".to_owned();
         }
-        let switch = &self.fabric.settings.switch;
+        let switch = self.settings;
         // With PFC, `switch.queue_limit` is mainly a limit that pauses, which no real switch has.
         let general = switch.queue_limit.filter(|_| self.lossless().is_empty());
         let within_general = |depth: Bytes| general.map_or(depth, |limit| limit.min(depth));
@@ -348,13 +350,13 @@ impl Patch<'_> {
         if watched.is_empty() {
             return;
         }
-        let times = match watchdog.action {
-            WatchdogAction::Drop => [watchdog.detection(), watchdog.restoration()],
-            _ => [USUAL_WATCHDOG_TIME; 2],
+        let (action, times) = match watchdog.is_timed() {
+            true => (watchdog.action, [watchdog.detection(), watchdog.restoration()]),
+            false => (WatchdogAction::Drop, [USUAL_WATCHDOG_TIME; 2]),
         };
         let [detection, restoration] = times.map(|time| time.as_nanos() / 1_000_000);
         let fields: &[(_, &dyn Display)] = &[
-            ("action", &"drop"),
+            ("action", &action),
             ("detection_time", &detection),
             ("restoration_time", &restoration),
         ];

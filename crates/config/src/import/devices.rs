@@ -119,6 +119,14 @@ impl Devices {
         &self.all[&end.device]
     }
 
+    /// Iterates over the switches, each with the name that the files have for it.
+    pub fn switches(&self) -> impl Iterator<Item = (&str, &Device)> {
+        self.order
+            .iter()
+            .map(|name| (name.as_str(), &self.all[name]))
+            .filter(|it| it.1.role.is_switch())
+    }
+
     /// Returns the name of the node at this `end` of a cable, such as `leaf1` or `gpu07/nic-3`.
     pub fn node_at(&self, end: &End) -> String {
         self.at(end).node_at(end.port())

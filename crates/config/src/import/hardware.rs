@@ -16,7 +16,7 @@ use super::draft::Draft;
 use super::input::Error;
 use super::notes::{Notes, first_of, some_of};
 use super::sonic::Switches;
-use super::tally::{Tally, commonest};
+use super::tally::{Decision, SwitchTally, Tally, commonest};
 
 /// Parts of the names that SONiC has for NVIDIA's switches and their platforms, all of which have a Spectrum.
 const NVIDIA: [&str; 6] = ["spectrum", "mellanox", "nvidia", "mlnx", "acs-msn", "acs-sn"];
@@ -24,28 +24,72 @@ const NVIDIA: [&str; 6] = ["spectrum", "mellanox", "nvidia", "mlnx", "acs-msn", 
 const ORIGIN: &str = "an attribute in the graph";
 
 /// The attributes of devices that are read somewhere, or that only repeat what the cables say.
-const KNOWN: &str = "function chip queue_limit cell slices latency gpus domain scale_up_rate scale_up_latency tier \
+const KNOWN: &str = "function chip queue_limit cell slices latency gpus domain scale_up_rate scale_up_latency pcie_rate tier \
                      ports speeds buffer_bytes storage server";
 
-/// What is known of the switches' chip.
+/// What is known of the switches' chips.
 pub(super) struct Chip {
+    /// That of most switches.
     pub preset: Option<&'static str>,
-    /// The size of its buffer, if a list of switches gives that.
-    pub buffer: Option<Bytes>,
-    /// Whether it is one of NVIDIA's, even if it has no preset.
-    pub is_spectrum: bool,
-    /// The chip that the graph names for each switch.
-    named: BTreeMap<String, String>,
+    /// The size of each switch's buffer, if a list of switches gives that.
+    pub buffer: Decision<u64>,
+    /// The chip or the model that the files give each switch, in lower case. It is a preset's name if there is one.
+    models: BTreeMap<String, String>,
 }
 
 impl Chip {
-    /// Returns the chip of one `switch`, whose file may give its `model`. If nothing names it, it is the fabric's.
-    pub fn of_switch(&self, switch: &str, model: Option<&str>) -> &'static Preset {
-        match [self.named.get(switch).map(String::as_str), model] {
-            [None, None] => Preset::of(self.preset),
-            names => names.into_iter().flatten().find_map(Preset::find).unwrap_or(Preset::of(None)),
-        }
+    /// Returns the chip of one `switch`. If nothing names it, it is the fabric's.
+    pub fn of_switch(&self, switch: &str) -> &'static Preset {
+        Preset::of(self.models.get(switch).map(String::as_str).or(self.preset))
     }
+
+    /// Returns whether `switch` has one of NVIDIA's chips, even if that has no preset.
+    pub fn is_spectrum(&self, switch: &str) -> bool {
+        let usual = || self.preset.or_else(|| commonest(self.models.values().map(String::as_str)));
+        let model = self.models.get(switch).map(String::as_str).or_else(usual).unwrap_or_default();
+        NVIDIA.iter().any(|part| model.contains(part))
+    }
+}
+
+/// Sets the presets, and returns that of most switches with [`Chip::models`].
+fn describe_presets(
+    devices: &Devices,
+    switches: &Switches,
+    draft: &mut Draft,
+    notes: &mut Notes,
+) -> (Option<&'static str>, BTreeMap<String, String>) {
+    let (mut chips, mut models, mut unknown) =
+        (SwitchTally::of("switch"), BTreeMap::new(), Vec::new());
+    let mut has_plain_switch = false;
+    for (name, device) in devices.switches() {
+        let given = [device.attributes.get("chip").map(String::as_str), switches.model_of(name)];
+        let given = given.into_iter().flatten();
+        let preset = given.clone().find_map(Preset::find).map(|it| it.name);
+        unknown.extend(given.clone().filter(|model| Preset::find(model).is_none()));
+        let model = preset.or(given.clone().next());
+        has_plain_switch |= model.is_none() && device.attributes.contains_key("cell");
+        models.extend(model.map(|it| (name.to_owned(), it.to_lowercase())));
+        chips.add(name, name, preset);
+    }
+    let mut chips = chips.decide("The switches' chip", notes);
+    // An export describes a switch without a preset by its cells, and no table can take a preset away.
+    if has_plain_switch {
+        chips.usual = None;
+    }
+    chips.write(draft, |draft, chip| {
+        draft.set_text(
+            "switch.preset",
+            chip,
+            "the switches' model, which gives the cell size and the slices",
+        );
+    });
+    if !unknown.is_empty() {
+        notes.left_out(format!(
+            "There is no preset for these models of switch: {}.",
+            some_of(unknown)
+        ));
+    }
+    (chips.usual, models)
 }
 
 /// Adds the settings of the hardware to `draft`.
@@ -55,33 +99,12 @@ pub(super) fn describe(
     draft: &mut Draft,
     notes: &mut Notes,
 ) -> Result<Chip, Error> {
-    let all = Vec::from_iter(devices.iter().filter(|device| device.role.is_switch()));
-    let (mut chips, mut unknown) = (Tally::of("switch"), Vec::new());
-    let named =
-        all.iter().filter_map(|it| Some((it.name.as_str(), it.attributes.get("chip")?.as_str())));
-    for (switch, model) in named.clone().chain(switches.models()) {
-        match Preset::find(model) {
-            Some(preset) => chips.add(switch, Some(preset.name)),
-            None => unknown.push(model),
-        }
-    }
-    let chip = chips.decide("The switches' chip", notes);
-    let model = chip.or(commonest(unknown.iter().copied())).unwrap_or_default().to_lowercase();
-    let is_spectrum = NVIDIA.iter().any(|part| model.contains(part));
-    if let Some(chip) = chip {
-        draft.set_text(
-            "switch.preset",
-            chip,
-            "the switches' model, which gives the cell size and the slices",
-        );
-    }
-    let cell = attribute::<Bytes>(&all, "cell", notes)?;
-    if let Some(cell) = cell {
-        draft.set_text("switch.cell", cell, ORIGIN);
-    }
-    if let Some(slices) = attribute::<u8>(&all, "slices", notes)? {
-        draft.set("switch.slices", slices, ORIGIN);
-    }
+    let all = Vec::from_iter(devices.switches().map(|(_, device)| device));
+    let (chip, models) = describe_presets(devices, switches, draft, notes);
+    let has_cell = attribute_of_each::<Bytes>(devices, "cell", notes)?
+        .write_over_presets(draft, |draft, cell| draft.set_text("switch.cell", cell, ORIGIN));
+    attribute_of_each::<u8>(devices, "slices", notes)?
+        .write_over_presets(draft, |draft, slices| draft.set("switch.slices", slices, ORIGIN));
     if let Some(latency) = attribute::<Duration>(&all, "latency", notes)? {
         draft.set_text("switch.latency", latency, ORIGIN);
     }
@@ -91,13 +114,7 @@ pub(super) fn describe(
             "The graph limits a queue to {limit}, but no real switch pauses at such a limit."
         ));
     }
-    if !unknown.is_empty() {
-        notes.left_out(format!(
-            "There is no preset for these models of switch: {}.",
-            some_of(unknown)
-        ));
-    }
-    if chip.is_none() && cell.is_none() {
+    if chip.is_none() && !has_cell {
         notes.assumed(format!(
             "The chip is not known, so the buffer is one pool with cells of 1 B, and a switch takes {}. \
              Real cells are 144 to 254 B, and small packets then need more headroom. Set `switch.preset`, \
@@ -111,9 +128,8 @@ pub(super) fn describe(
     );
     describe_servers(devices, draft, notes)?;
     note_unread_attributes(devices, notes);
-    let buffer = attribute(&all, "buffer_bytes", notes)?.map(Bytes);
-    let named = named.map(|(switch, chip)| (switch.to_owned(), chip.to_owned())).collect();
-    Ok(Chip { preset: chip, buffer, is_spectrum, named })
+    let buffer = attribute_of_each(devices, "buffer_bytes", notes)?;
+    Ok(Chip { preset: chip, buffer, models })
 }
 
 fn note_unread_attributes(devices: &Devices, notes: &mut Notes) {
@@ -140,6 +156,9 @@ fn describe_servers(devices: &Devices, draft: &mut Draft, notes: &mut Notes) -> 
     if let Some(latency) = attribute::<Duration>(&servers, "scale_up_latency", notes)? {
         draft.set_text("servers.scale_up_latency", latency, ORIGIN);
     }
+    if let Some(rate) = attribute::<Rate>(&servers, "pcie_rate", notes)? {
+        draft.set_text("servers.pcie_rate", rate, ORIGIN);
+    }
     match attribute::<Rate>(&servers, "scale_up_rate", notes)? {
         Some(rate) => draft.set_text("servers.scale_up_rate", rate, ORIGIN),
         None => {
@@ -156,12 +175,31 @@ where
 {
     let mut tally = Tally::of("device");
     for device in devices {
-        let Some(text) = device.attributes.get(name) else { continue };
-        let refuse = |_| {
-            let problem = format!("`{text:.40}` cannot be the {name} of {}", device.name);
-            Error::of_all(problem, "write it in the graph as a scenario would")
-        };
-        tally.add(&device.name, Some(text.parse().map_err(refuse)?));
+        tally.add(&device.name, attribute_of(device, name)?);
     }
     Ok(tally.decide(&format!("The attribute {name}"), notes))
+}
+
+/// Returns the value that each switch has for the attribute `name`.
+fn attribute_of_each<T>(
+    devices: &Devices,
+    name: &str,
+    notes: &mut Notes,
+) -> Result<Decision<T>, Error>
+where
+    T: FromStr + PartialEq + Clone + Display,
+{
+    let mut tally = SwitchTally::of("switch");
+    for (switch, device) in devices.switches() {
+        tally.add(switch, switch, attribute_of(device, name)?);
+    }
+    Ok(tally.decide(&format!("The attribute {name}"), notes))
+}
+
+fn attribute_of<T: FromStr>(device: &Device, name: &str) -> Result<Option<T>, Error> {
+    let Some(text) = device.attributes.get(name) else { return Ok(None) };
+    text.parse().map(Some).map_err(|_| {
+        let problem = format!("`{text:.40}` cannot be the {name} of {}", device.name);
+        Error::of_all(problem, "write it in the graph as a scenario would")
+    })
 }

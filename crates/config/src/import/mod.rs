@@ -4,8 +4,8 @@
 //!    `nic` and `nccl`. The last two both read every script, through `shell`.
 //! 2. `cabling` merges what the files say about cables, `management` removes the management network,
 //!    `devices` decides what each device is, and `links` gives each cable its rate and length.
-//! 3. The model has one set of settings for all switches and one for all NICs, so each setting takes the
-//!    value that most ports have (`tally`).
+//! 3. Each setting takes the value that most ports have (`tally`). A switch that differs in its chip, its buffer
+//!    or its thresholds keeps its own, in `[switch.named]` or in the table of its tier.
 //! 4. `draft` writes the scenario, which is then loaded to check it.
 //!
 //! Every step adds to the `notes` what it had to assume, and what it could not carry over.
@@ -118,6 +118,11 @@ fn import_with(
     let priority = trimming.as_ref().map_or(classes.data, |it| it.priority);
     let tables =
         topology::example_load(&devices, &links, priority)? + &topology::tables(&devices, &links);
+    draft.name_switches(&devices);
+    if draft.has_odd_switches() {
+        let (experiment, _) = load(path, &(draft.text() + &tables))?;
+        draft.join_tiers(&experiment.fabric.topology);
+    }
     if let Some(trimming) = trimming {
         let (experiment, _) = load(path, &(draft.text() + &tables))?;
         trimming.describe_depths(&experiment.fabric, &mut draft, notes);

@@ -7,7 +7,7 @@ use itertools::Itertools;
 /// Why a note matters.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum NoteKind {
-    /// The files may hold a mistake, or devices differ where the model has one value for all.
+    /// The files may hold a mistake, such as a device that differs from the others.
     Check,
     /// The files do not say something that the scenario needs.
     Assumed,

@@ -1,9 +1,10 @@
 //! Writes the end of an imported scenario: an example of a load, and the devices and cables.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 
 use fabric_model::ids::Priority;
+use fabric_model::topology::check_port_name;
 use itertools::Itertools;
 
 use super::devices::{Devices, Role};
@@ -104,17 +105,25 @@ pub(super) fn tables(devices: &Devices, links: &[Link]) -> String {
     let span = links.iter().map(|link| link.span).sorted().dedup_with_count().max().expect(SOME).1;
     let mut text = format!(
         "\n[topology]\nkind = \"cables\"\n# A cable has these unless it gives its own.\nrate = \"{rate}\"\n{}\n\
-         # A node's ports are numbered from 1 in this order. The comments have the real ports.\ncables = [\n",
+         # A node's ports are numbered from 1 in this order.\ncables = [\n",
         assignment(span)
     );
+    let mut named = BTreeSet::new();
     for link in links {
-        let [a, b] = link.cable.ends.each_ref().map(|end| devices.node_at(end));
-        let mut fields = vec![format!("a = \"{a}\""), format!("b = \"{b}\"")];
+        let (mut fields, mut unnamed) = (Vec::new(), Vec::new());
+        for (key, end) in ["a", "b"].into_iter().zip(&link.cable.ends) {
+            let (node, port) = (devices.node_at(end), end.port());
+            fields.push(format!("{key} = \"{node}\""));
+            if check_port_name(port).is_ok() && named.insert((node, port)) {
+                fields.push(format!("{key}_port = \"{port}\""));
+            } else if !port.is_empty() {
+                unnamed.push(end);
+            }
+        }
         fields.extend((link.rate != rate).then(|| format!("rate = \"{}\"", link.rate)));
         fields.extend((link.span != span).then(|| assignment(link.span)));
         fields.extend(link.headroom.map(|size| format!("headroom = \"{size}\"")));
-        let ports =
-            link.cable.ends.iter().map(|end| end.port()).filter(|it| !it.is_empty()).join(" to ");
+        let ports = unnamed.iter().join(" to ");
         let comment = if ports.is_empty() { ports } else { format!("  # {}", printable(&ports)) };
         _ = writeln!(text, "  {{ {} }},{comment}", fields.join(", "));
     }

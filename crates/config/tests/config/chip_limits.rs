@@ -80,13 +80,14 @@ fn a_list_of_protocols_is_quoted_only_for_a_shell() {
 }
 
 #[test]
-fn a_tiers_table_is_one_omission() {
+fn a_tiers_table_is_omitted_only_where_its_chip_needs_it_rounded() {
     let scenario = load("starter", "dcqcn", &["switch.spine.preset=tomahawk-4"]);
     let omitted = omissions(&scenario.build("dcqcn", 1).unwrap(), "dcqcn");
-    let settings = omitted.iter().flat_map(|it| &it.settings);
-    assert_eq!(settings.filter(|it| it.starts_with("switch.spine")).count(), 1);
-    assert!(fabric_config::export::has_mixed_switches("two-sites".as_ref()));
-    assert!(!fabric_config::export::has_mixed_switches("starter".as_ref()));
+    let of_spines =
+        |it: &&fabric_config::export::Omission| it.settings[0].starts_with("switch.spine");
+    let omitted = Vec::from_iter(omitted.iter().filter(of_spines));
+    assert!(omitted.iter().all(|it| it.reason.starts_with("An export makes it")), "{omitted:?}");
+    assert!(omitted.iter().any(|it| it.settings[0].starts_with("switch.spine.reserve")));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use fabric_config::import::{Error, Import, InputFile, NoteKind, import};
 use fabric_model::Fabric;
 use fabric_model::ids::{NodeId, Priority};
 use fabric_model::settings::NcclAlgorithm;
-use fabric_model::units::{Bytes, Duration};
+use fabric_model::units::{Bytes, Duration, Rate};
 use fabric_scenario::{Request, Scenario};
 use itertools::Itertools;
 
@@ -130,10 +130,9 @@ fn a_patch_changes_only_its_own_switch_and_the_difference_is_reported() {
     for (path, text) in [("tor-b/ecn.json", partial), ("ecn_tor-b.json", patch)] {
         let rack = Imported::rack_with(path, text);
         assert_eq!(rack.fabric.ecn.by_rate()[0].kmin, Bytes(150_000));
-        rack.notes(
-            NoteKind::Check,
-            "5 of 8 ports. Others have 9kB to 1.5MB at 10% (tor-b:Ethernet0",
-        );
+        rack.notes(NoteKind::Check, "Others have 9kB to 1.5MB at 10% (tor-b)");
+        let kmin = |switch| rack.fabric.ecn_at(rack.node(switch), Rate::REFERENCE).unwrap().kmin;
+        assert_eq!(["tor-a", "tor-b", "spine1"].map(kmin), [150_000, 9000, 150_000].map(Bytes));
     }
     let first = Imported::of(&[&[("ecn.json", patch)], &RACK[..]].concat());
     assert_eq!(first.fabric.ecn.by_rate()[0].kmin, Bytes(9000));

@@ -180,7 +180,8 @@ fn quiet_periods(fabric: &Fabric, start: Time) -> QuietPeriods {
 /// Turns the watchdog of `fabric` off, unless a node is hung at `start` or later.
 fn off_unless_a_node_hangs(mut fabric: Fabric, start: Time) -> Fabric {
     let is_hung = |fault: &Fault| {
-        matches!(fault.kind, FaultKind::Freeze | FaultKind::PauseStorm) && start <= fault.until
+        matches!(fault.kind, FaultKind::Freeze | FaultKind::PauseStorm { .. })
+            && start <= fault.until
     };
     if !fabric.faults.iter().any(is_hung) {
         fabric.settings.watchdog.action = WatchdogAction::Off;

@@ -8,7 +8,7 @@ use std::cell::OnceCell;
 use std::collections::VecDeque;
 
 use fabric_model::Fabric;
-use fabric_model::fault::{Fault, FaultKind};
+use fabric_model::fault::Fault;
 use fabric_model::ids::{NodeId, PortId, Priority};
 use fabric_model::record::{Event, PausedPort, Record, WatchdogStep};
 use fabric_model::units::Time;
@@ -94,7 +94,8 @@ impl CycleFinder {
                     WatchdogStep::TimedXon
                     | WatchdogStep::EarlyXon
                     | WatchdogStep::LinkCredit
-                    | WatchdogStep::Flush,
+                    | WatchdogStep::Flush
+                    | WatchdogStep::Forward,
                 ..
             } if *self.can_form_cycle.get_or_init(|| can_form_cycle(fabric)) => {
                 self.first_action.get_or_insert(at);
@@ -162,7 +163,7 @@ impl CycleFinder {
 /// has one link, or round a link that still carries packets.
 fn can_form_cycle(Fabric { topology, faults, .. }: &Fabric) -> bool {
     let may_cause_detour = |fault: &Fault| {
-        !matches!(fault.kind, FaultKind::SlowLink { .. } | FaultKind::BitErrors { .. })
+        !fault.kind.only_degrades()
             && topology.is_routing_node(fault.node)
             && fault.kind.links().is_none_or(|(peer, _)| topology.is_routing_node(peer))
     };

@@ -29,7 +29,9 @@ impl StallDiagnosis {
         topology: &Topology,
     ) {
         let (kind, awaited) = match waiting {
-            Waiting::ForResume(port) => (0, format!("its paused port {} to resume", port.number())),
+            Waiting::ForResume(port) => {
+                (0, format!("its paused {} to resume", topology.port_name(src, port)))
+            }
             Waiting::ForAck => (1, "packets that are in the fabric".to_owned()),
             Waiting::ForScaleUp => (1, "its transfer inside a scale-up domain".to_owned()),
             Waiting::ForMessage(id) => (2, format!("message {id}")),
@@ -57,7 +59,7 @@ impl StallDiagnosis {
         let mut lines = Vec::new();
         if let Some(cycle) = self.waits.find_cycle() {
             let name = |&(node, port, _): &Queue| {
-                format!("{} port {}", topology.name(node), port.number())
+                format!("{} {}", topology.name(node), topology.port_name(node, port))
             };
             let ports: Vec<_> = cycle.iter().chain(cycle.first()).map(name).collect();
             let (priority, ports) = (cycle[0].2, ports.join(" -> "));

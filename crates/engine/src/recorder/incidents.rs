@@ -20,9 +20,11 @@ impl Totals<'_> {
                 FaultKind::Crash => rows::FaultKind::Crash,
                 FaultKind::Isolate => rows::FaultKind::Isolate,
                 FaultKind::Freeze => rows::FaultKind::Freeze,
-                FaultKind::PauseStorm => rows::FaultKind::PauseStorm,
+                FaultKind::PauseStorm { .. } => rows::FaultKind::PauseStorm,
                 FaultKind::SlowLink { .. } => rows::FaultKind::SlowLink,
                 FaultKind::BitErrors { .. } => rows::FaultKind::BitErrors,
+                FaultKind::SlowReceiver(_) => rows::FaultKind::SlowReceiver,
+                FaultKind::SlowSender(_) => rows::FaultKind::SlowSender,
             };
             let (b, port) =
                 fault.kind.links().map_or((None, None), |(peer, port)| (Some(peer.0), port));
@@ -33,6 +35,16 @@ impl Totals<'_> {
                 a: fault.node.0,
                 b,
                 port: port.map(PortId::number),
+                storm_priority: match fault.kind {
+                    FaultKind::PauseStorm { priority } => priority.map(u8::from),
+                    _ => None,
+                },
+                slow_rate_bps: match fault.kind {
+                    FaultKind::SlowLink { rate, .. }
+                    | FaultKind::SlowReceiver(rate)
+                    | FaultKind::SlowSender(rate) => Some(rate.as_bps() as u64),
+                    _ => None,
+                },
             })
         })
     }
@@ -99,6 +111,7 @@ impl Totals<'_> {
             WatchdogStep::Flush => rows::Incident::Flush,
             WatchdogStep::Restore => rows::Incident::Restore,
             WatchdogStep::Overrun => rows::Incident::Overrun,
+            WatchdogStep::Forward => rows::Incident::Forward,
         };
         let report = self.next_report();
         self.write_watchdog_rows(report, at, incident, priority, &[port])

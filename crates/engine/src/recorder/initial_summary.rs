@@ -27,7 +27,8 @@ pub fn initial_summary(experiment: &Experiment, scenario: &str, label: &str) -> 
         ids_per_operation: 0,
         job: None,
     }));
-    let ecn = fabric.ecn_in_force();
+    let mut ecn = fabric.ecn_in_force();
+    ecn.retain(|it| it.ports.switch.is_none());
     let usual_ecn = ecn.iter().find(|it| it.ports.rate == Rate::REFERENCE).or(ecn.first());
     Summary {
         engine: Some(match fabric.settings.engine {
@@ -47,6 +48,7 @@ pub fn initial_summary(experiment: &Experiment, scenario: &str, label: &str) -> 
         watchdog_action: Some(fabric.settings.watchdog.action.to_string()),
         queue_limit_bytes: fabric.settings.switch.queue_limit.map(|limit| limit.0),
         ecn: ecn.iter().map(thresholds).collect(),
+        ecn_of_switches: ecn_of_switches(fabric),
         ecn_bytes: usual_ecn.map(|it| (it.value.kmin.0, it.value.kmax.0)),
         queue_interval_ns: fabric.settings.records.queue_interval.as_nanos(),
         queue_floor_bytes: fabric.settings.records.queue_floor.0,
@@ -65,6 +67,26 @@ pub fn initial_summary(experiment: &Experiment, scenario: &str, label: &str) -> 
         loads,
         ..Summary::default()
     }
+}
+
+/// Returns the thresholds of the switches that are named in the scenario, or that do not mark.
+fn ecn_of_switches(fabric: &fabric_model::Fabric) -> Vec<fabric_records::EcnOfSwitch> {
+    let mut all = Vec::new();
+    let is_odd =
+        |&it: &_| fabric.named_table(it).is_some() || fabric.key_that_stops_ecn(it).is_some();
+    for switch in fabric.topology.nodes().filter(is_odd) {
+        let has_such_port = |it: &&PortEcn| {
+            fabric.topology.ports(switch).iter().any(|port| port.cable.rate == it.rate)
+        };
+        all.extend(fabric.ecn.by_rate().iter().filter(has_such_port).map(|usual| {
+            fabric_records::EcnOfSwitch {
+                node: switch.0,
+                rate_bps: usual.rate.as_bps() as u64,
+                bytes: fabric.ecn_at(switch, usual.rate).map(|it| (it.kmin.0, it.kmax.0)),
+            }
+        }));
+    }
+    all
 }
 
 fn rounded_up_ns(time: Duration) -> u64 {

@@ -272,6 +272,7 @@ pub(crate) fn port_row(
         fill_ns: filled.map(|(_, took)| took.as_nanos()),
         trimmed_packets: totals.trimmed_packets,
         least_rate_bps: (least_bps < link.cable.rate.as_bps()).then_some(least_bps as u64),
+        name: fabric.topology.given_port_name(node, port).map(Into::into),
     }
 }
 

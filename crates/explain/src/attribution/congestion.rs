@@ -219,7 +219,7 @@ impl Findings {
         }
         match (cause, slow_receiver(cx, node)) {
             (DropCause::LinkError, _) => self.costs.add(Cause::Fault, 1.0, || {
-                format!("The link at {} port {port} corrupts packets.", cx.node(node))
+                format!("The link at {} corrupts packets.", cx.run_index.names.place(node, port))
             }),
             (DropCause::CrashedOrCut | DropCause::Ttl, _) => {
                 let at_port = cx.outages.during((node, port), Span::at(at_ns + 1).with_lead(2));
@@ -234,7 +234,10 @@ impl Findings {
             }
             (DropCause::Watchdog, _) => self.add_queue(cx, ((node, port), priority), at_ns, 1.0),
             (DropCause::Overflow | DropCause::Lossy, slowness) => {
-                match (cx.run_index.hang_of(node, Span::at(at_ns)), slowness) {
+                let (run_index, when) = (cx.run_index, Span::at(at_ns));
+                let slowed =
+                    || run_index.fault_of(node, fabric_records::FaultKind::SlowReceiver, when);
+                match (run_index.hang_of(node, priority, when).or_else(slowed), slowness) {
                     (Some(fault), _) => {
                         self.costs.add(Cause::Fault, 1.0, || describe(fault, cx.run_index))
                     }

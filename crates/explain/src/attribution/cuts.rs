@@ -270,7 +270,7 @@ impl<'a> Cuts<'a> {
     /// How fast the host behind the cut takes data in, if that is slower than its links.
     pub fn slow_receive_rate(&self, cut: Cut) -> Option<f64> {
         let host = self.host_of(cut).filter(|_| cut.is_inbound)?;
-        let rate = self.fabric.settings.nic.receive_rate(NodeId(host))?;
+        let rate = self.fabric.receive_rate(NodeId(host))?;
         Some(rate.as_bps() / 8e9).filter(|&receive_rate| receive_rate < self.bytes_per_ns(cut))
     }
 

@@ -75,7 +75,7 @@ pub(super) fn first_fault(run_index: &RunIndex) -> Option<String> {
 }
 
 /// The packets between two hosts that were dropped during some interval.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub(super) struct Losses {
     /// On a link or node that had failed, in a loop that followed, or by corruption.
     pub to_faults: LossCount,

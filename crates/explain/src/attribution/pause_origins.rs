@@ -47,19 +47,27 @@ impl RootKind {
                     None => Self::Other(Cause::Pauses, deadlock),
                 }
             }
-            PauseRoot::Peer(_) => match cx.run_index.hang_of(port.peer, tree.span) {
-                Some(fault) => Self::Other(Cause::Fault, describe(fault, cx.run_index)),
-                None if port.peer_tier == Tier::Host => slow_receiver(cx, port.peer)
-                    .map_or_else(untraced, |it| Self::SlowReceiver(port.peer, it)),
-                None => untraced(),
-            },
+            PauseRoot::Peer(_) => {
+                match cx.run_index.hang_of(port.peer, tree.origin.1, tree.span).or_else(|| {
+                    cx.run_index.fault_of(
+                        port.peer,
+                        fabric_records::FaultKind::SlowReceiver,
+                        tree.span,
+                    )
+                }) {
+                    Some(fault) => Self::Other(Cause::Fault, describe(fault, cx.run_index)),
+                    None if port.peer_tier == Tier::Host => slow_receiver(cx, port.peer)
+                        .map_or_else(untraced, |it| Self::SlowReceiver(port.peer, it)),
+                    None => untraced(),
+                }
+            }
         }
     }
 }
 
 /// Says how slowly `host` takes data in, if it is slow.
 pub(super) fn slow_receiver(cx: &Context, host: u32) -> Option<String> {
-    let rate = cx.fabric.settings.nic.receive_rate(fabric_model::ids::NodeId(host))?;
+    let rate = cx.fabric.receive_rate(fabric_model::ids::NodeId(host))?;
     let host = cx.node(host);
     Some(format!("{host} takes data in at only {}.", GigabitsPerSecond(rate.as_bps() / 1e9)))
 }

@@ -59,6 +59,9 @@ pub(super) fn of(
     let is_limited = settings.switch.limits_headroom();
     add(is_limited && summary.drops.overflow > 0, Cause::Headroom, Removal::HeadroomLimits);
 
+    let named = Vec::from_iter(settings.switch.named.keys().cloned());
+    add(!named.is_empty(), Cause::OddSwitch, Removal::NamedSwitches(named));
+
     // Needless resends make a run so erratic that taking any small trouble away can seem to help.
     add(may_time_out_early(cx)?, Cause::EarlyTimeouts, Removal::EarlyTimeouts);
 

@@ -20,8 +20,8 @@ const MAX_FAULTS_DESCRIBED: usize = 8;
 
 impl Display for Port {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
-        let Self { node_name, port, peer_name, .. } = self;
-        write!(out, "{node_name} port {port} (to {peer_name})")
+        let Self { node_name, name, peer_name, .. } = self;
+        write!(out, "{node_name} {name} (to {peer_name})")
     }
 }
 
@@ -149,6 +149,7 @@ impl Episode {
     pub fn sentences(&self) -> Vec<String> {
         let sentences = [
             Some(format!("It began at {}.", self.beginning())),
+            self.lack_of_ecn(),
             Some(self.traffic()),
             Some(self.spread()),
             self.deadlock(),
@@ -159,12 +160,26 @@ impl Episode {
         sentences.into_iter().flatten().collect()
     }
 
+    /// Says that the origin's switch does not mark, if that is so.
+    pub fn lack_of_ecn(&self) -> Option<String> {
+        let (key, switch) = (self.ecn_off_by.as_ref()?, self.origin.node_name);
+        Some(format!(
+            "ECN is off on {switch} (`{key}`), so its queues never tell senders to slow down."
+        ))
+    }
+
     /// The same in one sentence, without its beginning: "began at ...".
     pub fn brief(&self) -> String {
         let culprit = self.culprits.first().filter(|_| self.cause == PauseTrigger::Overload);
         let culprit = culprit.map(|it| format!(" (chiefly {})", describe_culprit(it, &self.names)));
         let ports = counted(self.ports.len() as u64, "port");
-        format!("began at {}{}, and paused {ports}", self.beginning(), culprit.unwrap_or_default())
+        let ecn = if self.ecn_off_by.is_some() { " and has ECN off" } else { "" };
+        let ecn = if self.cause == PauseTrigger::Overload { ecn } else { "" };
+        format!(
+            "began at {}{}{ecn}, and paused {ports}",
+            self.beginning(),
+            culprit.unwrap_or_default()
+        )
     }
 
     fn beginning(&self) -> String {

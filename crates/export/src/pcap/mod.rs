@@ -89,6 +89,16 @@ pub fn find_nodes(run: &Run, text: &str) -> Result<Vec<u32>, Error> {
     Ok(found.into_iter().map(|node| node.0).collect())
 }
 
+/// Returns the number of the port of `node` in `run` that `text` gives by its number or its name.
+pub fn find_port(run: &Run, node: u32, text: &str) -> Result<u16, Error> {
+    if let Ok(number) = text.parse() {
+        return Ok(number);
+    }
+    let topology = experiment_of(run)?.fabric.topology;
+    let found = topology.find_node(&node.to_string()).and_then(|it| topology.find_port(it, text));
+    found.map(PortId::number).map_err(|it| Error::Refused(format!("{}; {}", it.problem, it.remedy)))
+}
+
 fn experiment_of(run: &Run) -> Result<Experiment, Error> {
     Ok(Loader::load_as_run(&run.dir, &run.scenario())?
         .build(&run.summary.scheme, run.summary.seed)?)

@@ -143,7 +143,7 @@ fn write_watchdog(
     let mut rows = all::<WatchdogRow>(run)?;
     rows.sort_by_key(|row| row.report);
     for report in rows.chunk_by(|a, b| a.report == b.report) {
-        let port = |row: &WatchdogRow| format!("{} port {}", names.node(row.node), row.port);
+        let port = |row: &WatchdogRow| names.nodes.place(row.node, row.port);
         let ports: Vec<_> = report.iter().map(port).collect();
         let name = format!("{}: {}", report[0].incident, ports.join(", "));
         let label = Label { category: "watchdog", name: &name };
@@ -163,9 +163,10 @@ impl Names {
     fn of(run: &Run) -> Result<Self, Error> {
         let nodes = all::<NodeRow>(run)?;
         let tiers = nodes.iter().map(|row| (row.node, row.tier));
-        let peers = all::<PortRow>(run)?.into_iter().map(|row| ((row.node, row.port), row.peer));
+        let ports = all::<PortRow>(run)?;
+        let peers = ports.iter().map(|row| ((row.node, row.port), row.peer));
         Ok(Self {
-            nodes: NodeNames::from_rows(&nodes),
+            nodes: NodeNames::from_rows(&nodes).with_ports(&ports),
             tiers: tiers.collect(),
             peers: peers.collect(),
         })
@@ -186,7 +187,11 @@ impl Names {
             ESCAPE_PRIORITY => "escape class".to_owned(),
             _ => format!("priority {priority}"),
         };
-        let track = format!("port {port}{}, {class}: {what}", peer.unwrap_or_default());
+        let track = format!(
+            "{}{}, {class}: {what}",
+            self.nodes.of_port(node, port),
+            peer.unwrap_or_default()
+        );
         [(0, format!("Tier: {}", self.tier(node))), (node, self.node(node)), (port.into(), track)]
     }
 }

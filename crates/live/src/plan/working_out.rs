@@ -52,8 +52,8 @@ impl Plan {
                 experiment.fabric.settings.engine == fabric_model::settings::Engine::Packet,
                 "a live fabric carries real packets, so `engine` must be \"packet\""
             );
-            if let Some((_, name, _)) = experiment.fabric.settings.switch.tiers().next() {
-                bail!("the live fabric has one kind of switch, so remove `switch.{name}`");
+            if let Some(table) = experiment.fabric.settings.switch.own_tables().next() {
+                bail!("the live fabric has one kind of switch, so remove `{}`", table.key());
             }
             Ok((experiment, scenario))
         };

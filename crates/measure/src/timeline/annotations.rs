@@ -47,6 +47,8 @@ fn fault(row: &FaultRow, layout: &FabricLayout) -> Annotation {
         (FaultKind::Crash, _) => format!("{a} has crashed"),
         (FaultKind::Freeze, _) => format!("{a} is frozen"),
         (FaultKind::PauseStorm, _) => format!("{a} sends pauses without end"),
+        (FaultKind::SlowReceiver, _) => format!("{a} is slow to receive"),
+        (FaultKind::SlowSender, _) => format!("{a} is slow to send"),
     };
     let until = row.until_ns.map(|until_ns| format!(", until {}", Timestamp::from(until_ns)));
     Annotation {

@@ -49,16 +49,16 @@ impl Queues {
         })?;
         let queue = |(port, samples): (&&PortRow, _)| Queue {
             name: format!(
-                "{} port {} → {}",
+                "{} {} → {}",
                 layout.name(port.node),
-                port.port,
+                fabric_records::PortName::of(port),
                 layout.name(port.peer)
             ),
             peak_bytes: port.peak_queue_bytes,
             depth: depth(samples, summary),
         };
         let deepest = ports.first();
-        let ecn = deepest.and_then(|port| summary.ecn_at(layout.tier(port.node), port.rate_bps));
+        let ecn = deepest.and_then(|port| summary.ecn_of_port(layout.tier(port.node), port));
         let is_by_deepest =
             |row: &PauseRow| layout.peer(row.node, row.port) == deepest.map(|port| port.node);
         Ok(Self {

@@ -1,5 +1,5 @@
 //! The thresholds that switch ports really have, for showing to users. They depend on a port's speed and
-//! on its switch's tier.
+//! on its switch.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -7,7 +7,7 @@ use std::fmt;
 use crate::ecn::PortEcn;
 use crate::fabric::Fabric;
 use crate::ids::NodeId;
-use crate::topology::{Attachment, Tier};
+use crate::topology::{Attachment, NodeName, Tier};
 use crate::units::Rate;
 
 /// The switch ports of one speed.
@@ -17,6 +17,8 @@ pub struct PortGroup {
     pub rate: Rate,
     /// The tier of their switches, if ports of this speed differ between tiers.
     pub tier: Option<Tier>,
+    /// Their switch, if it is named in the scenario and differs from its tier. If its table is for several, it is the first.
+    pub switch: Option<NodeName>,
 }
 
 /// A value, with the ports that have it.
@@ -35,21 +37,40 @@ impl Fabric {
         self.in_force(|switch, port| self.ecn_at(switch, port.cable.rate))
     }
 
-    /// Groups the switch ports by their `value`, which may depend only on their speed and tier.
+    /// Names the switches that do not mark although the scheme uses ECN, each with the key that says so, as in
+    /// "leaf-1 (switch.named.leaf-1.ecn.enabled)".
+    pub fn switches_without_ecn(&self) -> Option<String> {
+        let mut by_key = BTreeMap::<_, Vec<_>>::new();
+        for switch in self.topology.nodes().filter(|&node| !self.topology.is_host(node)) {
+            if let Some(key) = self.key_that_stops_ecn(switch) {
+                by_key.entry(key).or_default().push(self.topology.name(switch));
+            }
+        }
+        let each = by_key.iter().map(|(key, switches)| match switches[..] {
+            [only] => format!("{only} ({key})"),
+            _ => format!("{} switches ({key})", switches.len()),
+        });
+        (!by_key.is_empty()).then(|| Vec::from_iter(each).join(", "))
+    }
+
+    /// Groups the switch ports by their `value`, which may depend only on their speed and their switch's settings.
     pub(super) fn in_force<T: Copy + PartialEq>(
         &self,
         mut value: impl FnMut(NodeId, &Attachment) -> Option<T>,
     ) -> Vec<InForce<T>> {
         let topology = &self.topology;
-        let mut found = BTreeMap::new();
+        let (mut found, mut named) = (BTreeMap::new(), BTreeMap::new());
         for switch in topology.nodes().filter(|&node| !topology.is_host(node)) {
+            let (tier, table) = (Some(topology.tier(switch)), self.named_table(switch));
             for port in topology.ports(switch) {
-                let ports = PortGroup { rate: port.cable.rate, tier: Some(topology.tier(switch)) };
-                if let Some(value) = value(switch, port) {
-                    found.insert(
-                        (ports.rate.as_bps().to_bits(), ports.tier),
-                        InForce { ports, value },
-                    );
+                let Some(value) = value(switch, port) else { continue };
+                let ports = PortGroup { rate: port.cable.rate, tier, switch: None };
+                let key = (ports.rate.as_bps().to_bits(), tier);
+                match table {
+                    Some(table) => {
+                        _ = named.entry((table.name, key)).or_insert((switch, ports, value))
+                    }
+                    None => _ = found.insert(key, InForce { ports, value }),
                 }
             }
         }
@@ -64,6 +85,14 @@ impl Fabric {
                 in_force.extend(tiers);
             }
         }
+        named.retain(|_, (_, own, value)| {
+            let covers = |it: PortGroup| it.rate == own.rate && it.tier.or(own.tier) == own.tier;
+            !in_force.iter().any(|it| covers(it.ports) && it.value == *value)
+        });
+        in_force.extend(named.into_values().map(|(switch, ports, value)| InForce {
+            ports: PortGroup { tier: None, switch: Some(topology.name(switch)), ..ports },
+            value,
+        }));
         in_force
     }
 }
@@ -83,7 +112,7 @@ impl fmt::Display for InForce<PortEcn> {
     }
 }
 
-/// Writes, for example, "100Gbps ports" or "100Gbps spine ports".
+/// Writes, for example, "100Gbps ports", "100Gbps spine ports" or "100Gbps ports of leaf-1".
 impl fmt::Display for PortGroup {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let tier = match self.tier {
@@ -92,6 +121,7 @@ impl fmt::Display for PortGroup {
             Some(Tier::Spine) => " spine",
             Some(Tier::Core) => " core",
         };
-        write!(f, "{}{tier} ports", self.rate)
+        write!(f, "{}{tier} ports", self.rate)?;
+        self.switch.map_or(Ok(()), |switch| write!(f, " of {switch}"))
     }
 }

@@ -54,11 +54,12 @@ const CHIP_BUFFERS: [(&str, u64); 9] = [
     ("spectrum-4", 160_000_000),
 ];
 
-/// Returns the settings in force on each tier of switches that `topology` has.
+/// Returns the settings in force on each tier of switches that `topology` has, and on its named switches.
 fn switches_in(settings: &Settings, topology: &Topology) -> Vec<SwitchSettings> {
     let exists = |&tier: &Tier| topology.nodes().any(|node| topology.tier(node) == tier);
     let tiers = [Tier::Leaf, Tier::Spine, Tier::Core].into_iter().filter(exists);
-    tiers.map(|tier| settings.switch.of_tier(tier)).collect()
+    let named = settings.switch.of_named(topology).map(|(.., in_force)| in_force);
+    tiers.map(|tier| settings.switch.of_tier(tier)).chain(named).collect()
 }
 
 /// Returns a clause that says so, if some switch's buffer is more than its chip has. A chip can always

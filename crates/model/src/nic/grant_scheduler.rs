@@ -159,7 +159,7 @@ impl GrantScheduler {
         let share = granting.link_share * span.as_f64() / on_wire.as_f64();
         let ports = fabric.topology.ports(id);
         let of_links: f64 = ports.iter().map(|port| port.cable.rate.as_bps()).sum();
-        let receive_rate = fabric.settings.nic.receive_rate(id).filter(|it| it.as_bps() < of_links);
+        let receive_rate = fabric.receive_rate(id).filter(|it| it.as_bps() < of_links);
         let usable = |link: Rate| receive_rate.filter(|&slow| slow < link).unwrap_or(link);
         let rates = ports.iter().map(|port| usable(port.cable.rate) * share);
         let quantum = span * granting.packets.into();

@@ -16,6 +16,7 @@
 //! - probing instead of resending after an RTO: `qp/probe`;
 //! - receiver-driven congestion control: `credit_requester`, `credit_account` and `grant_scheduler`;
 //! - a slow or frozen receiver that pauses its link: `rx_buffer` and `xon`;
+//! - a host that is slow to send: `throttle`;
 //! - failed links, freezes and crashes: `faults`;
 //! - messages with real contents: `application`, `qp/payload` and `reassembler`;
 //! - the throughput of each sender in an incast: `throughput_meter`;
@@ -51,6 +52,7 @@ mod send_queue;
 mod sender;
 mod silences;
 mod sprayer;
+mod throttle;
 mod throughput_meter;
 mod transmitter;
 mod tx_port;
@@ -81,6 +83,7 @@ use receiver::Receiver;
 pub(crate) use routine::Stretch;
 use rx_buffer::RxBuffer;
 use sender::Sender;
+use throttle::Throttle;
 use throughput_meter::ThroughputMeter;
 use tx_port::TxPort;
 
@@ -93,13 +96,15 @@ use tx_port::TxPort;
 pub(crate) struct Nic {
     tx_ports: Box<[TxPort]>,
     /// The earliest time at which `changes`, `pfc_timers`, `host_timer`,
-    /// `rx_buffer`, `grant_scheduler` or `delayed_replies` needs attention. Few packets
+    /// `rx_buffer`, `grant_scheduler`, `throttle` or `delayed_replies` needs attention. Few packets
     /// affect those, so caching the minimum saves reading them all after each packet.
     next_slow_path_timer: Time,
-    /// Present if the NIC is a slow receiver, or has ever been frozen.
+    /// Present if the NIC is ever a slow receiver, or has been frozen.
     rx_buffer: Option<Box<RxBuffer>>,
     /// Present if the scheme uses credit.
     grant_scheduler: Option<Box<GrantScheduler>>,
+    /// Present if the host is ever slow to send.
+    throttle: Option<Box<Throttle>>,
     receiver: Receiver,
     sender: Sender,
     /// Present once a fragment of a work request has arrived.
@@ -120,7 +125,7 @@ pub(crate) struct Nic {
 impl Nic {
     pub fn new(fabric: &Fabric, id: NodeId) -> Self {
         let ports = (0..).map(PortId).zip(fabric.topology.ports(id));
-        let is_slow = fabric.settings.nic.receive_rate(id).is_some();
+        let is_slow = fabric.least_receive_rate(id).is_some();
         let changes = fault::changes(&fabric.faults, id, &fabric.topology);
         let mut nic = Self {
             next_slow_path_timer: Time::NEVER,
@@ -134,6 +139,7 @@ impl Nic {
             host_timer: Time::NEVER,
             rx_buffer: is_slow.then(|| Box::new(RxBuffer::new(fabric, id))),
             grant_scheduler: GrantScheduler::new(fabric, id).map(Box::new),
+            throttle: Throttle::new(fabric, id).map(Box::new),
             reassembler: None,
             meter: (fabric.metered_host == Some(id)).then(Box::default),
             delayed_replies: VecDeque::new(),
@@ -216,8 +222,11 @@ impl Nic {
         false
     }
 
-    /// Queues the grants and the delayed replies that are due.
+    /// Queues the grants and the delayed replies that are due, and lets a slow host send again.
     pub fn send_due_replies(&mut self, cx: &mut Context<'_>) {
+        if let Some(throttle) = &mut self.throttle {
+            throttle.wake(cx.now);
+        }
         while let Some(grant) = self.grant_scheduler.as_mut().and_then(|it| it.take_due(cx.now)) {
             self.queue_reply(cx.now, grant.port, Box::new(grant.into_packet(cx)), cx);
         }
@@ -239,6 +248,7 @@ impl Nic {
             .min(self.changes.next_time())
             .min(self.rx_buffer.as_ref().map_or(Time::NEVER, |it| it.next_done()))
             .min(self.grant_scheduler.as_ref().map_or(Time::NEVER, |it| it.next_due()))
+            .min(self.throttle.as_ref().map_or(Time::NEVER, |it| it.timer()))
             .min(self.delayed_replies.front().map_or(Time::NEVER, |&(at, ..)| at))
     }
 

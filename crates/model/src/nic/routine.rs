@@ -73,8 +73,11 @@ impl Nic {
             stretch.end_rank = stretch.end_rank.min(after_rare);
             stretch.until = rare;
         }
-        if self.rx_buffer.is_some() || self.grant_scheduler.is_some() {
+        if self.rx_buffer.is_some() || self.grant_scheduler.is_some() || self.throttle.is_some() {
             cold_path();
+            if self.throttle.is_some() {
+                return false;
+            }
             stretch.leave_entries();
         }
         if stretch.first_due().is_none() && self.next_timer() >= stretch.until {

@@ -13,20 +13,20 @@ use serde::{Deserialize, Serialize};
 
 use super::receiver::Receiver;
 use crate::context::Context;
-use crate::fabric::Fabric;
+use crate::fabric::{Fabric, HostRates};
 use crate::ids::{NodeId, PortId, Priority};
 use crate::link_credit_sizes::LinkCreditSizes;
 use crate::packet::Packet;
 use crate::port::Port;
 use crate::settings::Headroom;
-use crate::units::{ByteTime, Bytes, Duration, Time};
+use crate::units::{Bytes, Time};
 
 /// The packets that a NIC has received and not yet processed.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct RxBuffer {
-    /// How long the NIC takes to process each byte. It is `None` if the NIC is not slow, and needs
+    /// How fast the host takes packets in. It is `None` if the host is never slow, and the NIC needs
     /// this buffer only because it has been frozen.
-    byte_time: Option<ByteTime>,
+    rates: Option<HostRates>,
     is_frozen: bool,
     /// The waiting packets, in the order in which they will be processed, with their ingress ports.
     packets: VecDeque<(PortId, Box<Packet>)>,
@@ -67,7 +67,7 @@ impl RxBuffer {
             expedited: Default::default(),
         });
         Self {
-            byte_time: fabric.settings.nic.receive_rate(id).map(|rate| rate.byte_time()),
+            rates: HostRates::of_receiving(id, fabric),
             is_frozen: false,
             packets: VecDeque::new(),
             expedited_count: 0,
@@ -88,8 +88,9 @@ impl RxBuffer {
     /// Returns whether a packet has to wait in this buffer. A frozen NIC holds every packet, but a
     /// slow one holds only data that is not urgent, and that it will keep or cannot yet judge.
     pub fn delays(&self, packet: &Packet, receiver: &Receiver, cx: &Context<'_>) -> bool {
+        let is_slow = |rates: &HostRates| !self.packets.is_empty() || rates.is_limited(cx.now);
         self.is_frozen
-            || (self.byte_time.is_some()
+            || (self.rates.as_ref().is_some_and(is_slow)
                 && packet.waits_at_slow_receiver()
                 && !(self.packets.is_empty() && receiver.would_discard(packet, cx)))
     }
@@ -217,7 +218,7 @@ impl RxBuffer {
             Some((_, packet)) => {
                 let time =
                     |byte_time| cx.fabric.settings.packet.time_on_link(packet.frame(), byte_time);
-                cx.now + self.byte_time.map_or(Duration::ZERO, time)
+                self.rates.as_ref().map_or(cx.now, |rates| rates.done_at(cx.now, time))
             }
         };
     }

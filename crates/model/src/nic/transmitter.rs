@@ -39,6 +39,9 @@ impl Nic {
 
     #[inline(never)]
     fn serve_from(&mut self, port: usize, cx: &mut Context<'_>) {
+        if self.throttle.is_some() {
+            return self.schedule_throttled(cx);
+        }
         let Self { tx_ports, sender, pfc_timers, next_slow_path_timer, .. } = self;
         let mut transmitter = Transmitter { tx_ports, sender, pfc_timers, next_slow_path_timer };
         transmitter.serve_from(port, true, cx.now, cx);

@@ -394,6 +394,18 @@ impl TxPort {
         }
         next
     }
+
+    /// Does as [`Self::dequeue`] while the host has no data ready, so that only urgent QPs can have a turn.
+    #[cold]
+    pub fn dequeue_without_data(&mut self, cx: &Context<'_>) -> Option<NextToSend> {
+        let has_no_reply = |&priority: &Priority| self.queue(priority).replies.is_empty();
+        let only_data =
+            PrioritySet::from(Vec::from_iter(self.link.backlog.iter().filter(has_no_reply)));
+        self.link.backlog = self.link.backlog.without(only_data);
+        let next = self.dequeue(cx);
+        self.link.backlog = self.link.backlog.or(only_data);
+        next
+    }
 }
 
 #[cfg(test)]

@@ -47,9 +47,10 @@ pub(super) fn finish(cx: &mut Context<'_>) {
         cx.record(Event::PortTotals { port, totals: Box::default() });
     }
     let buffer = match topology.is_host(cx.node) {
-        true => {
-            settings.nic.receive_rate(cx.node).map_or(Bytes::ZERO, |_| settings.nic.receive_buffer)
-        }
+        true => cx
+            .fabric
+            .least_receive_rate(cx.node)
+            .map_or(Bytes::ZERO, |_| settings.nic.receive_buffer),
         false => cx.fabric.switch_settings(cx.node).buffer,
     };
     cx.record(Event::NodeTotals { buffer, peak_buffer: Bytes::ZERO, resent_packets: 0 });

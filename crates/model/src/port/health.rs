@@ -14,11 +14,13 @@ use crate::units::Time;
 /// The faults that are in force at one port.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Health {
-    /// How many faults keep the link down, the node frozen, and the node in a pause storm. Faults
+    /// How many faults keep the link down, the node frozen, and each priority in a pause storm. Faults
     /// may overlap, so these are counts and not flags.
     cuts: u32,
     freezes: u32,
-    storms: u32,
+    storms: [u32; Priority::CLASSES],
+    /// The priorities whose count of storms is not zero.
+    pub storming: PrioritySet,
     /// How often the link has gone down.
     pub outages: u32,
     /// A packet or control frame that arrives before this time was on its way while the link was
@@ -34,8 +36,13 @@ pub(super) struct Health {
 }
 
 impl Health {
-    pub fn is_storming(&self) -> bool {
-        self.storms > 0
+    /// Counts a storm on these `priorities` that `begins` or ends.
+    fn count_storm(&mut self, priorities: PrioritySet, begins: bool) {
+        for priority in priorities.iter() {
+            let storms = &mut self.storms[priority.index()];
+            *storms = if begins { *storms + 1 } else { *storms - 1 };
+            self.storming.set(priority, *storms > 0);
+        }
     }
 }
 
@@ -77,7 +84,7 @@ impl Port {
 
     /// Whether the port's own node is neither frozen nor sending a pause storm.
     pub fn is_healthy(&self) -> bool {
-        self.cold.health.freezes + self.cold.health.storms == 0
+        self.cold.health.freezes == 0 && self.cold.health.storming.is_empty()
     }
 
     /// Whether the port's own node has stopped forwarding.
@@ -93,25 +100,31 @@ impl Port {
         cx: &mut Context<'_>,
     ) {
         let (was_up, was_healthy) = (self.is_up(), self.is_healthy());
+        let pausable = self.pausable(cx);
+        let stormed = match change {
+            FaultEvent::StartStorm | FaultEvent::EndStorm => PrioritySet::ALL,
+            FaultEvent::StartStormOn(it) | FaultEvent::EndStormOn(it) => {
+                pausable.and(PrioritySet::only(it))
+            }
+            _ => PrioritySet::EMPTY,
+        };
         let health = &mut self.cold.health;
         match change {
             FaultEvent::LinkDown(_) => health.cuts += 1,
             FaultEvent::LinkUp(_) => health.cuts = health.cuts.saturating_sub(1),
             FaultEvent::Freeze => health.freezes += 1,
             FaultEvent::Unfreeze => health.freezes -= 1,
-            FaultEvent::StartStorm => health.storms += 1,
-            FaultEvent::EndStorm => health.storms -= 1,
+            FaultEvent::StartStorm | FaultEvent::StartStormOn(_) => {
+                health.count_storm(stormed, true);
+                self.hold_recent_xons(stormed, timers, cx);
+            }
+            FaultEvent::EndStorm | FaultEvent::EndStormOn(_) => health.count_storm(stormed, false),
             FaultEvent::Crash => {}
-        }
-        if change == FaultEvent::StartStorm {
-            self.hold_recent_xons(timers, cx);
         }
         if change == FaultEvent::Freeze {
             self.stop_keepalives_if_frozen(cx);
         }
-        if matches!(change, FaultEvent::StartStorm | FaultEvent::EndStorm) {
-            self.queue_pfc_frame(self.pausable(cx));
-        }
+        self.queue_pfc_frame(pausable.and(stormed));
         match (was_up, self.is_up()) {
             (true, false) => self.go_down(cx),
             (false, true) => {
@@ -207,7 +220,7 @@ impl Port {
         self.refused = if is_dead { PrioritySet::ALL } else { watchdog.discarding };
         self.blocked = pfc
             .paused_by_peer
-            .without(credits.spendable())
+            .without(credits.spendable().or(watchdog.ignoring))
             .or(health.awaiting_first_pfc)
             .or(self.refused);
         if health.freezes > 0 {

@@ -123,8 +123,7 @@ impl Port {
 
     /// The priorities for which a PFC frame that is sent now would say XOFF.
     pub(super) fn xoff_wanted(&self) -> PrioritySet {
-        let wanted = if self.cold.health.is_storming() { PrioritySet::ALL } else { self.pausing };
-        wanted.without(self.cold.watchdog.xon_held)
+        self.pausing.or(self.cold.health.storming).without(self.cold.watchdog.xon_held)
     }
 
     /// Sends the queued PFC frame, and sets the timers that refresh its XOFFs.
@@ -250,15 +249,16 @@ impl Port {
         self.end_pause(priority, cx);
     }
 
-    /// Starts timing a pause of `priority`, unless the port holds a link credit for it or is
-    /// discarding it.
+    /// Starts timing a pause of `priority`, unless the port holds a link credit for it, or its
+    /// watchdog discards it or ignores its pauses.
     pub(super) fn begin_pause(
         &mut self,
         priority: Priority,
         timers: &mut TimerQueue<PfcTimer>,
         cx: &Context<'_>,
     ) {
-        let is_waiting = self.accepts(priority) && !self.cold.credits.held.contains(priority);
+        let may_send = self.cold.credits.held.or(self.cold.watchdog.ignoring);
+        let is_waiting = self.accepts(priority) && !may_send.contains(priority);
         if is_waiting && self.paused_since(priority).is_none() {
             self.cold.pfc.pauses[priority].paused_since = Some(cx.now);
             self.note_pause_begin(priority, cx);

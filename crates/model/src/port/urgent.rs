@@ -33,7 +33,8 @@ impl Port {
     /// so as with a control frame no drop is recorded.
     #[cold]
     pub fn send_urgent(&mut self, packet: Box<Packet>) {
-        let is_stopped = |priority| !self.is_healthy() || !self.accepts(priority);
+        let is_stopped =
+            |priority| self.cold.health.storming.contains(priority) || !self.accepts(priority);
         if self.can_send_urgent() && !packet.watched().iter().any(is_stopped) {
             self.cold.urgent_packets.push_back(packet);
             self.has_control_frames = true;

@@ -2,7 +2,7 @@
 //!
 //! The end that is paused probes its peer three times within the bound, and cuts off a peer that
 //! does not answer. Under the `drop` action it instead discards the paused priority in both
-//! directions, as real switches do.
+//! directions, as real switches do, and under `forward` it ignores the pause.
 //!
 //! The end that pauses releases its peer for a moment before the bound is reached, if its device
 //! can find room for what then comes. A port has no queues or buffer of its own, so it asks the
@@ -27,6 +27,8 @@ use crate::units::{Duration, Time};
 pub(super) struct WatchdogState {
     /// Under the `drop` action, the priorities whose packets are thrown away.
     pub discarding: PrioritySet,
+    /// Under the `forward` action, the priorities whose pauses are not obeyed.
+    pub ignoring: PrioritySet,
     /// The priorities for which the peer has been sent an XON that no XOFF may follow yet.
     pub xon_held: PrioritySet,
     /// If a PFC probe is unanswered, when the peer is to be cut off.
@@ -314,9 +316,14 @@ impl Port {
     /// Holds back the XOFFs of a storm that is beginning, until each recent XON has lasted for two
     /// frames. A peer makes no progress in a shorter gap, so its two pauses would in effect be one,
     /// while the watchdog timed only the second.
-    pub(super) fn hold_recent_xons(&mut self, timers: &mut TimerQueue<PfcTimer>, cx: &Context<'_>) {
+    pub(super) fn hold_recent_xons(
+        &mut self,
+        stormed: PrioritySet,
+        timers: &mut TimerQueue<PfcTimer>,
+        cx: &Context<'_>,
+    ) {
         let two_frames = self.time_for(cx.fabric.largest_frame(), cx) * 2;
-        let resumed = PrioritySet::ALL.without(self.pausing).without(self.cold.watchdog.xon_held);
+        let resumed = stormed.without(self.pausing).without(self.cold.watchdog.xon_held);
         for priority in resumed.iter() {
             let pause_times = self.cold.watchdog.pause_times[priority];
             if let (Some(xon_sent_at), None) = (pause_times.xon_sent_at, pause_times.xoff_sent_at)
@@ -411,7 +418,7 @@ impl Port {
     }
 
     /// Checks a pause of this port. It probes the peer once in each probe period, and cuts the peer
-    /// off if a probe goes unanswered. Under the `drop` action a switch begins to discard instead.
+    /// off if a probe goes unanswered. Under `drop` and `forward` a switch takes that action instead.
     pub(super) fn check_pause(
         &mut self,
         priority: Priority,
@@ -420,20 +427,18 @@ impl Port {
     ) -> Option<WatchdogRequest> {
         let settings = &cx.fabric.settings.watchdog;
         self.cold.watchdog.pause_times[priority].has_pause_check = false;
-        if self.cold.watchdog.discarding.contains(priority) {
-            self.check_discarding(priority, timers, cx);
+        if self.cold.watchdog.discarding.or(self.cold.watchdog.ignoring).contains(priority) {
+            self.check_restoration(priority, timers, cx);
         }
         let port = self.as_paused(priority, cx)?;
         self.record_if_overrun(priority, port.since, cx);
         let (waited, period) = (cx.now - port.since, settings.probe_period());
-        let flushes =
-            settings.action == WatchdogAction::Drop && !cx.fabric.topology.is_host(cx.node);
+        let only_times = settings.is_timed() && !cx.fabric.topology.is_host(cx.node);
         let is_unanswered = self.cold.watchdog.answer_by.is_some_and(|deadline| deadline <= cx.now);
-        if flushes && waited >= period * 2 && (is_unanswered || !settings.is_passive) {
-            self.begin_discarding(port, priority, timers, cx);
-            return Some(WatchdogRequest::Flush);
+        if only_times && waited >= period * 2 && (is_unanswered || !settings.is_passive) {
+            return self.give_up_waiting(port, priority, timers, cx);
         }
-        if !flushes && waited >= period && is_unanswered {
+        if !only_times && waited >= period && is_unanswered {
             self.cut_off(port, priority, cx);
             return Some(WatchdogRequest::CutOff);
         }
@@ -442,7 +447,7 @@ impl Port {
         if waited >= period && next_probe == cx.now + period {
             let deadline = self.end_of_grace(cx.now, cx);
             let deadline = *self.cold.watchdog.answer_by.get_or_insert(deadline);
-            next_check = if flushes { next_probe } else { deadline };
+            next_check = if only_times { next_probe } else { deadline };
             self.send_probe(priority, cx);
         }
         self.cold.watchdog.pause_times[priority].has_pause_check = true;
@@ -459,25 +464,29 @@ impl Port {
         self.end_all_pauses(cx);
     }
 
-    /// Does what the watchdog of a real switch does: it discards all packets of `priority` for this
-    /// port, and all that arrive on it.
-    fn begin_discarding(
+    /// Does what the watchdog of a real switch does. It either discards all packets of `priority` for this
+    /// port and all that arrive on it, or sends them in spite of the pause.
+    fn give_up_waiting(
         &mut self,
         port: PausedPort,
         priority: Priority,
         timers: &mut TimerQueue<PfcTimer>,
         cx: &mut Context<'_>,
-    ) {
+    ) -> Option<WatchdogRequest> {
         // A real watchdog has only a timer, and cannot tell a storm from a cycle. The report
         // can, because the probes have reported a cycle already if this pause is part of one.
         if self.cold.watchdog.pause_times[priority].in_cycle != Some(port.since) {
             cx.record(Event::Watchdog { incident: Incident::Storm, priority, ports: vec![port] });
         }
-        self.record_step(WatchdogStep::Flush, priority, port.since, cx);
-        self.cold.watchdog.discarding.insert(priority);
+        let drops = cx.fabric.settings.watchdog.action == WatchdogAction::Drop;
+        let step = if drops { WatchdogStep::Flush } else { WatchdogStep::Forward };
+        self.record_step(step, priority, port.since, cx);
+        self.cold.watchdog.discarding.set(priority, drops);
+        self.cold.watchdog.ignoring.set(priority, !drops);
         self.update_blocked();
         self.end_pause(priority, cx);
         self.arm_pause_check(priority, timers, cx);
+        drops.then_some(WatchdogRequest::Flush)
     }
 
     /// Discards a packet that has arrived if its priority is being discarded, and returns whether it did.
@@ -497,8 +506,8 @@ impl Port {
         is_discarded
     }
 
-    /// Stops discarding `priority` once the pause has been gone for the restoration time.
-    fn check_discarding(
+    /// Stops discarding `priority`, or ignoring its pauses, once the pause has been gone for the restoration time.
+    fn check_restoration(
         &mut self,
         priority: Priority,
         timers: &mut TimerQueue<PfcTimer>,
@@ -511,6 +520,7 @@ impl Port {
         } else {
             self.record_step(WatchdogStep::Restore, priority, cx.now, cx);
             self.cold.watchdog.discarding.remove(priority);
+            self.cold.watchdog.ignoring.remove(priority);
             self.update_blocked();
         }
     }

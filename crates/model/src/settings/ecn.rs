@@ -61,7 +61,7 @@ impl EcnSettings {
 
     /// Returns the thresholds that the scenario gives for ports of this `rate`. A value in that
     /// speed's own table wins over the value for all speeds.
-    pub(crate) fn given_for(&self, rate: Rate) -> EcnAtRate {
+    pub fn given_for(&self, rate: Rate) -> EcnAtRate {
         let own = self.table_for(rate).map(|(_, table)| *table).unwrap_or_default();
         EcnAtRate {
             kmin: own.kmin.or(self.kmin),

@@ -49,7 +49,7 @@ pub use routing::{AdaptiveSettings, Balance, Hash, RoutingSettings};
 pub use shared_headroom::SharedHeadroom;
 pub(crate) use switch::Cells;
 pub use switch::{SwitchSettings, XonOffsetCounts};
-pub use tier::{TierEcn, TierSettings};
+pub use tier::{OwnTable, TierEcn, TierSettings};
 pub use timers::QpTimers;
 pub use trimming::{TrimSelection, TrimmingSettings};
 pub use watchdog::{WatchdogAction, WatchdogSettings};
@@ -265,7 +265,7 @@ impl Settings {
         self.priorities.validate()?;
         self.pfc.validate()?;
         self.switch.validate()?;
-        self.switch.validate_tiers()?;
+        self.switch.validate_own_tables()?;
         self.routing.validate()?;
         self.nic.validate()?;
         self.nccl.validate()?;

@@ -4,6 +4,8 @@
 //! port. A PG fills its reserve first and then draws on the shared pool. After it has sent XOFF,
 //! what still arrives goes to its headroom.
 
+use std::collections::BTreeMap;
+
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -104,6 +106,9 @@ pub struct SwitchSettings {
     pub spine: Option<Box<TierSettings>>,
     /// The same for all other switches.
     pub core: Option<Box<TierSettings>>,
+    /// The same for single switches, by a name such as `leaf-3` or `leaf-0-3`, with `_` for each dot of a
+    /// name. These keys win over those of the tier.
+    pub named: BTreeMap<String, TierSettings>,
 }
 
 /// What `switch.xon_offset` measures.
@@ -142,6 +147,7 @@ impl Default for SwitchSettings {
             leaf: None,
             spine: None,
             core: None,
+            named: BTreeMap::new(),
         }
     }
 }

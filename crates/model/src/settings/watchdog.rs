@@ -16,12 +16,12 @@ pub struct WatchdogSettings {
     pub bound: Duration,
     /// How the watchdog enforces `bound`.
     pub action: WatchdogAction,
-    /// Under the "drop" action, how long a queue stays paused before it is flushed. Real switches
+    /// Under "drop" and "forward", how long a queue stays paused before the watchdog acts. Real switches
     /// wait 200 ms or more, so their pauses exceed the default `bound`. Unset, it is 0.54 times
     /// `bound`.
     pub detection_time: Option<Duration>,
-    /// Under the "drop" action, how long a flushed queue must be free of pauses before it is used
-    /// again. Unset, it equals `detection_time`, as in SONiC, or is zero if that is unset too.
+    /// Under "drop" and "forward", how long a queue must be free of pauses before the watchdog
+    /// restores it. Unset, it equals `detection_time`, as in SONiC, or is zero if that is unset too.
     pub restoration_time: Option<Duration>,
     /// Whether the watchdog acts only against peers that do not answer its probes. It then leaves
     /// congestion and cycles of pauses alone. No scenario can set this. The engine sets it in the copy
@@ -40,6 +40,9 @@ pub enum WatchdogAction {
     /// The watchdog of today's switches. A queue that stays paused is flushed, and looping packets
     /// expire.
     Drop,
+    /// SONiC's other action. A queue that stays paused ignores its pauses and goes on sending, so
+    /// the peer drops what it has no room for.
+    Forward,
     /// There is no watchdog, so a deadlock lasts for ever.
     Off,
 }
@@ -66,11 +69,15 @@ impl WatchdogSettings {
             ("watchdog.restoration_time", self.restoration_time),
         ];
         for (key, time) in timers {
-            if time.is_some() && self.action != WatchdogAction::Drop {
+            if time.is_some() && !self.is_timed() {
                 return Err(Invalid::new(
                     &[key, "watchdog.action"],
-                    format!("`{key}` is a timer of the watchdog that drops, which is not in use"),
-                    format!("set `watchdog.action` to \"drop\", or leave `{key}` out"),
+                    format!(
+                        "`{key}` is a timer of the watchdog that drops or forwards, which is not in use"
+                    ),
+                    format!(
+                        "set `watchdog.action` to \"drop\" or \"forward\", or leave `{key}` out"
+                    ),
                 ));
             }
             require(
@@ -87,23 +94,28 @@ impl WatchdogSettings {
         self.action != WatchdogAction::Off
     }
 
+    /// Whether it is the watchdog of a real switch, which only times each pause and then drops or forwards.
+    pub fn is_timed(&self) -> bool {
+        matches!(self.action, WatchdogAction::Drop | WatchdogAction::Forward)
+    }
+
     /// Whether the watchdog avoids drops, by using an escape class and by lending buffer.
     pub fn is_lossless(&self) -> bool {
         self.action == WatchdogAction::Lossless
     }
 
-    /// Whether a run in which a pause exceeds the bound must not finish. If the timers of the "drop"
-    /// action are given, they and not the bound decide how long a pause lasts.
+    /// Whether a run in which a pause exceeds the bound must not finish. If the timers of a real
+    /// watchdog are given, they and not the bound decide how long a pause lasts.
     pub fn enforces_bound(&self) -> bool {
         self.is_on() && self.detection_time.is_none()
     }
 
-    /// Returns how long the "drop" action lets a queue stay paused before it flushes the queue.
+    /// Returns how long a real watchdog lets a queue stay paused before it acts.
     pub fn detection(&self) -> Duration {
         self.probe_period() * 2
     }
 
-    /// Returns how long the "drop" action goes on discarding after a pause has ended.
+    /// Returns how long a real watchdog goes on with its action after a pause has ended.
     pub fn restoration(&self) -> Duration {
         self.restoration_time.or(self.detection_time).unwrap_or_default()
     }

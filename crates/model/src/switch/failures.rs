@@ -13,7 +13,6 @@ use crate::descriptor::Descriptor;
 use crate::fault::FaultEvent;
 use crate::ids::{NodeId, PortId, Priority, PrioritySet};
 use crate::record::DropCause;
-use crate::settings::WatchdogAction;
 use crate::units::Bytes;
 
 impl Switch {
@@ -153,7 +152,7 @@ impl Switch {
             self.load_balancer.read_ports(&self.ports, &self.queues, cx);
         }
         let egress = self.load_balancer.pick(packet.header, (&usable, None), &self.ports, cx);
-        let drops_expired = cx.fabric.settings.watchdog.action == WatchdogAction::Drop;
+        let drops_expired = cx.fabric.settings.watchdog.is_timed();
         if drops_expired && packet.header.ttl() == 0 {
             Err((egress, DropCause::Ttl))
         } else if !link(&egress).accepts(packet.priority) && !packet.is_urgent() {

@@ -126,8 +126,8 @@ impl Switch {
             }
             // The PG may yet drain through a healthy node, so a host that is no slow receiver comes last.
             let peer = cx.fabric.topology.ports(cx.node)[port.index()].peer;
-            let may_be_healthy = !cx.fabric.topology.is_host(peer)
-                || cx.fabric.settings.nic.receive_rate(peer).is_some();
+            let may_be_healthy =
+                !cx.fabric.topology.is_host(peer) || cx.fabric.least_receive_rate(peer).is_some();
             awaited = awaited.max(Some((may_be_healthy, port == egress, Reverse(port))));
         }
         awaited.map_or(Prospect::Drains, |(.., Reverse(port))| Prospect::WaitsFor(port))

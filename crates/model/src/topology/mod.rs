@@ -12,6 +12,7 @@ mod medium;
 mod name_lookup;
 mod names;
 mod paths;
+mod port_names;
 mod routes;
 mod servers;
 mod twins;
@@ -25,6 +26,7 @@ pub use device_name::DeviceName;
 pub use medium::Medium;
 pub use names::NodeName;
 pub use paths::Paths;
+pub use port_names::check_port_name;
 pub(crate) use routes::{EcmpGroup, Outages, Route, Routes};
 pub use servers::{GpuArchitecture, ScaleUp};
 
@@ -166,6 +168,7 @@ pub struct Topology {
     /// The id that each node has in its topology file. It is empty unless nodes were renumbered.
     ids_in_file: Vec<u32>,
     given_names: given_names::GivenNames,
+    port_names: port_names::PortNames,
 }
 
 impl Topology {
@@ -201,6 +204,7 @@ impl Topology {
             roles: Default::default(),
             ids_in_file: Vec::new(),
             given_names: Default::default(),
+            port_names: Default::default(),
         };
         topology.components = topology.find_components();
         topology.twins = Arc::new(Twins::of(&topology));
@@ -218,8 +222,9 @@ impl Topology {
         self.ids_in_file.get(node.index()).copied().unwrap_or(node.0)
     }
 
-    /// Multiplies every link's rate by `factor`.
+    /// Multiplies the rate of every link, and that of PCIe, by `factor`.
     pub fn scale_rates(&mut self, factor: f64) {
+        self.roles.pcie_rate = self.roles.pcie_rate.map(|rate| rate * factor);
         Arc::make_mut(&mut self.ports)
             .iter_mut()
             .flatten()

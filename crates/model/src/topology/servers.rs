@@ -83,6 +83,8 @@ pub(super) struct HostRoles {
     servers: HostGroups,
     domains: HostGroups,
     scale_up: Option<ScaleUp>,
+    /// The most that a host of a server can send through all its ports, and the most that it can receive.
+    pub pcie_rate: Option<Rate>,
     /// The storage hosts, in ascending order.
     storage: Vec<NodeId>,
     /// The switches of a separate storage network, in ascending order.
@@ -109,6 +111,19 @@ impl Topology {
         self.roles.scale_up = (!domains.is_empty()).then_some(scale_up);
         self.roles.domains = HostGroups::new(domains, &self);
         self
+    }
+
+    /// Returns this topology with a limit on the `rate` between each host of a server and its NICs.
+    pub fn with_pcie_rate(mut self, rate: Option<Rate>) -> Self {
+        self.roles.pcie_rate = rate;
+        self
+    }
+
+    /// Returns the rate of PCIe at `host`, if that is less than the rate of all its links together.
+    pub fn pcie_limit(&self, host: NodeId) -> Option<Rate> {
+        self.roles
+            .pcie_rate
+            .filter(|&it| self.server_of(host).is_some() && it < self.capacity(host))
     }
 
     /// Multiplies the rate inside every scale-up domain by `factor`.

@@ -18,6 +18,8 @@ pub struct Reads {
     pub fan_in: u32,
     /// The size of each server's answer.
     pub bytes: Bytes,
+    /// Whether the clients are among the load's hosts, which are then in ascending order. No host answers its own read.
+    pub are_clients_servers: bool,
 }
 
 /// One read.
@@ -25,7 +27,7 @@ pub struct Reads {
 pub struct Read {
     /// When the servers start to send.
     pub at: Time,
-    /// The host that receives the answers. It is not one of the servers.
+    /// The host that receives the answers. It is not one of those that send them.
     pub client: NodeId,
     /// Random bits that choose the servers.
     pub draw: u64,
@@ -34,9 +36,17 @@ pub struct Read {
 impl Reads {
     /// Yields those of the load's `hosts` that answer `read`.
     pub(super) fn servers_of(&self, read: &Read, hosts: &[NodeId]) -> impl Iterator<Item = NodeId> {
-        let answers =
-            move |position| shuffled(position, hosts.len() as u64, read.draw) < self.fan_in.into();
+        let answers = move |position| self.place_of(position, read, hosts).is_some();
         (0..).zip(hosts).filter_map(move |(position, &host)| answers(position).then_some(host))
+    }
+
+    /// Returns the place, among the answers to `read`, of the one from the host at this `position`, if it sends one.
+    fn place_of(&self, position: u64, read: &Read, hosts: &[NodeId]) -> Option<u64> {
+        let place_at = |position| shuffled(position, hosts.len() as u64, read.draw);
+        let client = self.are_clients_servers.then(|| hosts.binary_search(&read.client).ok());
+        let of_client = client.flatten().map_or(u64::MAX, |it| place_at(it as u64));
+        let place = Some(place_at(position)).filter(|&it| it != of_client)?;
+        Some(place - u64::from(place > of_client)).filter(|&it| it < self.fan_in.into())
     }
 }
 
@@ -57,8 +67,7 @@ impl StorageServer {
         loop {
             let (number, read) = (self.next_read as u64, plan.reads.get(self.next_read)?);
             self.next_read += 1;
-            let place = shuffled(self.position.into(), load.hosts.len() as u64, read.draw);
-            if place < plan.fan_in.into() {
+            if let Some(place) = plan.place_of(self.position.into(), read, &load.hosts) {
                 let number = number * u64::from(plan.fan_in) + place;
                 return Some((read.at, load.message(number, read.client, plan.bytes)));
             }

@@ -42,7 +42,7 @@ pub fn section(comparison: &Comparison) -> Option<Section> {
                         @if let Some(counter) = run.counters.get(key) {
                             @let (node, port, value) = counter.highest;
                             td { @if counter.is_lower_bound { "at least " } (counter.total.separate_with_commas()) }
-                            td { small { (node) ":" (port) " has " (value.separate_with_commas()) } }
+                            td { small { (node) ":" (port.bare()) " has " (value.separate_with_commas()) } }
                         } @else { td { "0" } td {} }
                     }
                 } } }

@@ -8,7 +8,7 @@ use fabric_explain::{Branch, Episode, Explanation, PauseTrigger, PausedPort, Por
 use fabric_measure::phrases::{counted, percent};
 use fabric_measure::timeline::{Timeline, rounded};
 use fabric_measure::units::Bytes;
-use fabric_records::{NodeName, Summary, Tier};
+use fabric_records::{NodeName, PortName, Summary, Tier};
 use fabric_verdict::{Comparison, Variant};
 use itertools::Itertools;
 use maud::html;
@@ -44,10 +44,10 @@ pub struct PauseMap {
     ports: Vec<ListedPort>,
 }
 
-/// A port's node, its number, its peer, its hops from the origin, when it was first paused, and for
+/// A port's node, its name or number, its peer, its hops from the origin, when it was first paused, and for
 /// how long in all.
 #[derive(Serialize)]
-struct ListedPort(NodeName, u16, NodeName, u16, u64, u64);
+struct ListedPort(NodeName, PortName, NodeName, u16, u64, u64);
 
 #[derive(Serialize)]
 struct DrawnBranch {
@@ -66,10 +66,10 @@ struct DrawnBranch {
 }
 
 /// A node's name, how many of its ports are in the branch, when the first of them was paused, and for
-/// the most paused of them its number, its peer and its time paused. There are thousands, so they are
+/// the most paused of them its name or number, its peer and its time paused. There are thousands, so they are
 /// written without the names of these fields.
 #[derive(Serialize)]
-struct DrawnNode(NodeName, usize, u64, u16, NodeName, u64);
+struct DrawnNode(NodeName, usize, u64, PortName, NodeName, u64);
 
 /// The run that the page shows over time, with its explanation.
 fn featured(variant: &Variant) -> Option<(&Summary, &Timeline, &Explanation)> {
@@ -86,8 +86,8 @@ impl PauseMap {
     }
 
     fn of(episode: &Episode, why: &Explanation, timeline: &Timeline) -> Self {
-        let Port { node_name, port, peer_name, .. } = episode.origin;
-        let full_port = format!("{node_name} port {port} → {peer_name}");
+        let Port { node_name, name, peer_name, .. } = episode.origin;
+        let full_port = format!("{node_name} {name} → {peer_name}");
         let of_peer = |kind: &str, what: &str| {
             (format!("{kind} {peer_name}"), format!("{peer_name} {what}."))
         };
@@ -115,7 +115,8 @@ impl PauseMap {
             }
         });
         let fault = episode.time_after_fault().map(|after| format!("It began {after}."));
-        let causes = [Some(cause), fault, Some(episode.culprits_sentence()), queue];
+        let causes =
+            [Some(cause), episode.lack_of_ecn(), fault, Some(episode.culprits_sentence()), queue];
         let remarks = [
             episode.is_unended.then_some("It still held when the run stopped."),
             (!episode.are_paths_certain).then_some(Episode::DOUBT),
@@ -127,7 +128,7 @@ impl PauseMap {
         };
         let ports = episode.ports.iter().sorted_by_key(|it| Reverse(it.paused_ns));
         let listed = |&PausedPort { port, hops, from_ns, paused_ns }: &PausedPort| {
-            ListedPort(port.node_name, port.port, port.peer_name, hops, from_ns, paused_ns)
+            ListedPort(port.node_name, port.name, port.peer_name, hops, from_ns, paused_ns)
         };
         let share = percent(episode.paused_ns as f64 / why.paused_ns.max(1) as f64);
         Self {
@@ -158,7 +159,7 @@ impl DrawnBranch {
                 port.node_name,
                 ports.len(),
                 first_ns,
-                port.port,
+                port.name,
                 port.peer_name,
                 *paused_ns,
             );

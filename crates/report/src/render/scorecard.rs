@@ -228,6 +228,7 @@ fn pauses(section: &mut Section) {
     section.total_if_any("Pause storms reported", |run| run.watchdog.storms);
     section.total_if_any("Releases by the watchdog", |run| run.watchdog.releases);
     section.total_if_any("Queues flushed by the watchdog", |run| run.watchdog.flushes);
+    section.total_if_any("Queues that ignored their pauses", |run| run.watchdog.forwards);
 }
 
 /// Each incast is timed from its own start, and against its own senders.

@@ -45,9 +45,11 @@ pub(super) fn cuts_links(fault: &Fault) -> bool {
     match fault.kind {
         FaultKind::LinkDown { peer: _, port: _ } | FaultKind::Crash | FaultKind::Isolate => true,
         FaultKind::SlowLink { peer: _, port: _, rate: _ } => false,
-        // The fluid model refuses the first two.
+        // The fluid model refuses all but the last.
         FaultKind::Freeze
-        | FaultKind::PauseStorm
+        | FaultKind::PauseStorm { priority: _ }
+        | FaultKind::SlowReceiver(_)
+        | FaultKind::SlowSender(_)
         | FaultKind::BitErrors { peer: _, port: _, ber: _ } => false,
     }
 }

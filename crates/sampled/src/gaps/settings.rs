@@ -34,7 +34,7 @@ pub(super) fn find(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
         // `reaction` is modelled. The others are irrelevant, since a port repeats its XOFF in time.
         pfc: PfcSettings { reaction: _, quanta: _, expires: _ },
         telemetry: TelemetrySettings { header: _, sent_unit, queue_unit },
-        // The lossless watchdog's releases are modelled. The dropping watchdog, which has the timers, is refused.
+        // The lossless watchdog's releases are modelled. Those that drop or forward, which have the timers, are refused.
         watchdog:
             WatchdogSettings {
                 bound: _,
@@ -78,6 +78,8 @@ fn of_switch(switch: &SwitchSettings, usage: &Usage, fabric: &Fabric, gaps: &mut
         leaf: _,
         spine: _,
         core: _,
+        // Modelled, or refused if packets are sprayed over the switch.
+        named: _,
         // Modelled.
         latency: _,
         buffer: _,

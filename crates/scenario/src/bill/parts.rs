@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use fabric_model::ids::NodeId;
 use fabric_model::topology::{LinkProperties, Medium, Tier, Topology};
 use fabric_model::units::Rate;
 
@@ -12,6 +13,8 @@ use super::Part;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Kind {
     Tier(Tier),
+    /// A switch that has a chip or a buffer of its own in `[switch.named]`.
+    Named(Tier, NodeId),
     /// A rate in bits a second.
     Rate(u64),
 }
@@ -25,18 +28,26 @@ impl Kind {
 impl fmt::Display for Kind {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Tier(tier) => f.write_str(&format!("{tier:?}").to_lowercase()),
+            Self::Tier(tier) | Self::Named(tier, _) => {
+                f.write_str(&format!("{tier:?}").to_lowercase())
+            }
             Self::Rate(rate) => write!(f, "{}", Rate::from_bps(*rate as f64)),
         }
     }
 }
 
-pub(super) fn count(topology: &Topology) -> BTreeMap<(Part, Kind), u64> {
+/// Counts the parts. Each switch that `is_named` is a kind of its own.
+pub(super) fn count(
+    topology: &Topology,
+    is_named: impl Fn(NodeId) -> bool,
+) -> BTreeMap<(Part, Kind), u64> {
     let mut counts = BTreeMap::new();
     let mut add = |part, kind| *counts.entry((part, kind)).or_default() += 1;
     for node in topology.nodes() {
         let is_switch = !topology.is_host(node);
-        if is_switch {
+        if is_named(node) {
+            add(Part::Switch, Kind::Named(topology.tier(node), node));
+        } else if is_switch {
             add(Part::Switch, Kind::Tier(topology.tier(node)));
         } else if topology.nic_ports(node).next().is_some() {
             add(Part::Nic, Kind::of(topology.nic_rate(node)));

@@ -94,7 +94,7 @@ impl PerPart {
         let find = |fits: &dyn Fn(&str) -> bool| table.iter().find(|it| fits(it.0)).map(|it| *it.1);
         match kind {
             Kind::Rate(_) => find(&|key| key.parse().ok().map(Kind::of) == Some(kind)),
-            Kind::Tier(tier) => {
+            Kind::Tier(tier) | Kind::Named(tier, _) => {
                 let switch = switch.of_tier(tier);
                 find(&|key| key.parse().ok() == Some(switch.buffer))
                     .or_else(|| find(&|key| Some(key) == switch.preset.as_deref()))
@@ -174,23 +174,27 @@ impl Prices {
         root: &TomlNode,
     ) -> Result<Bill, Error> {
         let mut items = Vec::new();
-        for ((part, kind), count) in parts::count(topology) {
+        let mut named = BTreeMap::new();
+        for (table, switches, in_force) in switch.of_named(topology) {
+            if table.settings.preset.is_some() || table.settings.buffer.is_some() {
+                named.extend(switches.into_iter().map(|it| (it, in_force.clone())));
+            }
+        }
+        for ((part, kind), count) in parts::count(topology, |it| named.contains_key(&it)) {
+            let (switch, name) = match kind {
+                Kind::Named(_, node) => (&named[&node], topology.name(node).to_string()),
+                _ => (switch, kind.to_string()),
+            };
             let [price, watts] = self.figures_of(part).map(|(key, figures)| {
                 let lacking = || {
                     let problem = format!(
-                        "`{key}` has no figure for `{kind}`, of which the fabric has {count}"
+                        "`{key}` has no figure for `{name}`, of which the fabric has {count}"
                     );
                     Error::new(problem, "add one").at(root.location_of(&key))
                 };
                 figures.map(|it| it.get(kind, switch).ok_or_else(lacking)).transpose()
             });
-            items.push(BillItem {
-                part,
-                kind: kind.to_string(),
-                count,
-                price: price?,
-                watts: watts?,
-            });
+            items.push(BillItem { part, kind: name, count, price: price?, watts: watts? });
         }
         let count =
             |part| items.iter().filter(|it| it.part == part).map(|it| it.count).sum::<u64>();

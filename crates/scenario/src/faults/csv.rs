@@ -10,11 +10,12 @@ use serde::de::value::StrDeserializer;
 use super::{Kind, Listed};
 use crate::csv_table::{CsvTable, Naming};
 use crate::error::Error;
-use crate::flows::start;
+use crate::flows::{priority_of, start};
 use crate::node_names;
 use crate::source::Source;
 
-const COLUMNS: [&str; 7] = ["at_ns", "kind", "a", "b", "for_ns", "rate", "ber"];
+const COLUMNS: [&str; 9] =
+    ["at_ns", "kind", "a", "b", "for_ns", "rate", "ber", "a_port", "storm_priority"];
 /// An empty `for_ns` means for ever, so a misspelt name of that column must not go unnoticed.
 const REQUIRED: [&str; 4] = ["at_ns", "kind", "a", "for_ns"];
 
@@ -41,7 +42,8 @@ fn listed(
     topology: &Topology,
 ) -> Result<Listed, Error> {
     // No field can hold a separator, so quotes that follow a space can be dropped too.
-    let [at, kind, a, b, lasts, rate, ber] = fields.map(|it| it.trim_matches('"'));
+    let [at, kind, a, b, lasts, rate, ber, a_port, priority] =
+        fields.map(|it| it.trim_matches('"'));
     let time = |text| start(&table.number(text)?, "ns");
     let share = |text| {
         table
@@ -58,6 +60,10 @@ fn listed(
         },
         b: (!b.is_empty()).then(|| node(b)).transpose()?,
         link: None,
+        a_port: (!a_port.is_empty()).then(|| a_port.to_owned()),
+        priority: (!priority.is_empty())
+            .then(|| priority_of(table.whole(priority, "a priority")?))
+            .transpose()?,
         rate: (!rate.is_empty()).then(|| rate.parse()).transpose()?,
         ber: (!ber.is_empty()).then(|| share(ber)).transpose()?,
         at: time(at)?,

@@ -7,8 +7,9 @@ mod random;
 mod rates;
 
 use fabric_model::fault::{FailurePlan, Fault, FaultKind};
-use fabric_model::ids::{NodeId, PortId};
+use fabric_model::ids::{NodeId, PortId, Priority};
 use fabric_model::invalid::{Invalid, require};
+use fabric_model::settings::Settings;
 use fabric_model::topology::Topology;
 use fabric_model::units::{Duration, Rate, Time};
 use fabric_model::workload::{Load, LoadKind};
@@ -63,7 +64,14 @@ struct Listed {
     b: Option<NodeId>,
     /// Strikes only this one of the links between them, counted from 1.
     link: Option<usize>,
-    /// The rate that a `slow_link` has. It is at least a sixteenth of the link's own.
+    /// Strikes only the link at this port of `a`, by a name such as "Ethernet80" or by its number in quotes. Then
+    /// `b` may be left out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    a_port: Option<String>,
+    /// The one priority that a `pause_storm` pauses.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    priority: Option<Priority>,
+    /// The rate that a `slow_link`, a `slow_receiver` or a `slow_sender` has. A link's is at least a sixteenth of its own.
     rate: Option<Rate>,
     /// The share of bits that `bit_errors` corrupts, after error correction.
     ber: Option<f64>,
@@ -144,6 +152,26 @@ impl Faults {
     }
 }
 
+/// Refuses a storm on a priority that none of the `variants` makes lossless, since it would pause nothing.
+pub(crate) fn check_storms<'a>(
+    faults: &[Fault],
+    variants: impl Iterator<Item = &'a Settings> + Clone,
+    root: &TomlNode,
+) -> Result<(), Error> {
+    for fault in faults {
+        if let FaultKind::PauseStorm { priority: Some(priority) } = fault.kind
+            && !variants.clone().any(|it| it.priorities.lossless.contains(priority))
+        {
+            let problem = format!("a pause storm is on priority {priority}, which is not lossless");
+            let table = root.get("faults").or(root.get("fault_file")).unwrap_or(root);
+            return Err(
+                Error::new(problem, "give it one of `priorities.lossless`").at(&table.location)
+            );
+        }
+    }
+    Ok(())
+}
+
 fn require_few(faults: usize) -> Result<(), Error> {
     if faults <= MAX_IN_ALL {
         return Ok(());
@@ -153,7 +181,7 @@ fn require_few(faults: usize) -> Result<(), Error> {
 
 impl Listed {
     fn effect(&self) -> Effect {
-        Effect { kind: self.kind, rate: self.rate, ber: self.ber }
+        Effect { kind: self.kind, rate: self.rate, ber: self.ber, priority: self.priority }
     }
 
     fn expand(&self, topology: &Topology) -> Result<Vec<Fault>, Invalid> {
@@ -178,7 +206,13 @@ impl Listed {
         let every = self.every.unwrap_or_default();
         require(every * self.times.into() <= Duration::MAX_INPUT, "every", "shorter")?;
         self.effect().check()?;
-        let kind = self.kind.of_node().map_or_else(|| self.links(node, topology), Ok)?;
+        let of_node = self.effect().on_node(node, topology)?;
+        require(
+            of_node.is_none() || self.a_port.is_none(),
+            "a_port",
+            "left out, since this kind strikes a whole node",
+        )?;
+        let kind = of_node.map_or_else(|| self.links(node, topology), Ok)?;
         let Self { at, lasts, .. } = *self;
         Ok((0..self.times).map(move |turn| {
             let from = Time::ZERO + at + every * turn.into();
@@ -187,8 +221,19 @@ impl Listed {
     }
 
     fn links(&self, a: NodeId, topology: &Topology) -> Result<FaultKind, Invalid> {
+        if let Some(name) = &self.a_port {
+            let port = topology
+                .find_port(a, name)
+                .map_err(|it| Invalid::new(&["a_port"], it.problem, it.remedy))?;
+            let peer = topology.ports(a)[port.index()].peer;
+            let expected = format!("left out or {}, to which that port leads", topology.name(peer));
+            require(self.b.is_none_or(|b| b == peer), "b", &expected)?;
+            require(self.link.is_none(), "link", "left out, since `a_port` gives the link")?;
+            return self.effect().on_links(a, peer, Some(port), topology);
+        }
         let Some(peer) = self.b else {
-            return Err(Invalid::new(&["kind"], "a link has two ends", "give the other as `b`"));
+            let remedy = "give the other as `b`, or name the port as `a_port`";
+            return Err(Invalid::new(&["kind"], "a link has two ends", remedy));
         };
         let nodes = format!("a node's id, from 0 to {}", topology.node_count() - 1);
         require(peer.index() < topology.node_count(), "b", &nodes)?;

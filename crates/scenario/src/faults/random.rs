@@ -17,8 +17,8 @@ use super::{Kind, MOST};
 pub(super) struct RandomFaults {
     /// How many.
     pub count: u32,
-    /// Each is one of these, with equal chances. By default, any but `slow_link` and `bit_errors`, which only
-    /// `[failures]` can draw.
+    /// Each is one of these, with equal chances. By default, any but those that need a `rate` or a `ber`, which
+    /// cannot be drawn here.
     #[serde(default = "all_kinds")]
     kinds: Vec<Kind>,
     /// What they strike. A link between a host and a switch counts as the host's.
@@ -65,6 +65,12 @@ impl RandomFaults {
             !degrades,
             "kinds",
             "without `slow_link` and `bit_errors`, which `[failures]` can draw",
+        )?;
+        let slows_hosts = self.kinds.iter().any(|it| it.slows_a_host());
+        require(
+            !slows_hosts,
+            "kinds",
+            "without `slow_receiver` and `slow_sender`, which need a `rate`",
         )?;
         require((0.0..=1.0).contains(&self.permanent), "permanent", "0 to 1")?;
         require(!self.groups(topology).is_empty(), "strike", "something that the fabric has")

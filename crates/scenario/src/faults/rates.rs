@@ -114,7 +114,7 @@ impl Failures {
 
 impl FailureRate {
     fn effect(&self) -> Effect {
-        Effect { kind: self.kind, rate: self.rate, ber: self.ber }
+        Effect { kind: self.kind, rate: self.rate, ber: self.ber, priority: None }
     }
 
     fn validate(&self, topology: &Topology) -> Result<(), Invalid> {

@@ -286,7 +286,7 @@ fn priority(text: &str) -> Result<Priority, Error> {
     priority_of(whole(text, "a priority")?)
 }
 
-fn priority_of(number: u8) -> Result<Priority, Error> {
+pub(crate) fn priority_of(number: u8) -> Result<Priority, Error> {
     Priority::try_from(number).map_err(serde::de::Error::custom)
 }
 

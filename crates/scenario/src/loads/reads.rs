@@ -24,8 +24,8 @@ use crate::topology::reach;
 #[derive(Debug, Clone, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Reads {
-    /// The hosts that answer. "all" leaves out the clients. With `[storage]`, a number or "all"
-    /// is taken from the storage hosts.
+    /// The hosts that answer. "all" leaves out the clients, or if those are "all" too, the client of each
+    /// read. With `[storage]`, a number or "all" is taken from the storage hosts.
     servers: Hosts,
     /// The hosts that read. "all" leaves out the servers. With `[storage]`, a number or "all" is
     /// taken from the GPUs, whether or not they also train.
@@ -80,18 +80,26 @@ pub(super) fn add_all(
 ) -> Result<(), Error> {
     let mut total = 0;
     for (number, (reads, table)) in (0..).zip(all.iter().zip(tables)) {
-        let (servers, clients) = take_servers_and_clients(reads.requests(), builder, table)?;
+        let are_clients_servers = reads.is_among_all_hosts(builder.topology);
+        let (servers, clients) = match are_clients_servers {
+            true => take_all(reads.requests()[0], builder)
+                .map(|it| (it.clone(), it))
+                .map_err(|it| it.at(table.location_of("servers")))?,
+            false => take_servers_and_clients(reads.requests(), builder, table)?,
+        };
+        let most_fan_in = servers.len() - usize::from(are_clients_servers);
         let Reads { count, start, within, every, zipf, in_turn, .. } = *reads;
         let arrivals = Arrivals { count, start, within, every, zipf, in_turn };
         total += u64::from(count);
-        let checked = arrivals.check(total, "reads").and_then(|()| reads.check(servers.len()));
+        let checked = arrivals.check(total, "reads").and_then(|()| reads.check(most_fan_in));
         checked.map_err(|invalid| table.locate_error(invalid))?;
         let drawn = arrivals.draw(clients.len(), Random::new(seed, "reads", number));
         let read = |Arrival { at, client, draw }| Read { at, client: clients[client], draw };
         let plan = workload::Reads {
             reads: drawn.into_iter().map(read).collect(),
             clients: clients.len(),
-            fan_in: reads.fan_in.unwrap_or(servers.len() as u32),
+            fan_in: reads.fan_in.unwrap_or(most_fan_in as u32),
+            are_clients_servers,
             bytes: builder.scale.bytes(reads.bytes),
         };
         let added = builder.add(&reads.tag, reads.priority, servers, LoadKind::Reads(plan));
@@ -111,11 +119,28 @@ impl Reads {
         [&mut self.servers, &mut self.clients]
     }
 
+    /// Whether each read draws its client and its servers from the same hosts.
+    fn is_among_all_hosts(&self, topology: &Topology) -> bool {
+        matches!((&self.servers, &self.clients), (Hosts::All, Hosts::All))
+            && topology.storage_hosts().is_empty()
+    }
+
     fn check(&self, servers: usize) -> Result<(), Invalid> {
         let fits = self.fan_in.is_none_or(|fan_in| (1..=servers).contains(&(fan_in as usize)));
         require(fits, "fan_in", &format!("1 to {servers}, the number of servers"))?;
         require_positive(self.bytes, "bytes")
     }
+}
+
+/// Returns the hosts of a `request` for all, in ascending order. There are at least two, and all reach each other.
+fn take_all(request: HostRequest, builder: &mut TrafficBuilder) -> Result<Vec<NodeId>, Error> {
+    let mut hosts = builder.pool.take(request)?;
+    if hosts.len() < 2 {
+        return Err(Error::new("a read needs two hosts", "add hosts to the topology"));
+    }
+    hosts.sort_unstable();
+    reach::check_all(builder.topology, &hosts)?;
+    Ok(hosts)
 }
 
 /// Returns the requests for the `servers` and the `clients` of a table of reads or writes.

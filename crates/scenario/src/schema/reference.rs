@@ -108,9 +108,12 @@ impl<'a> Page<'a> {
         } else if is_table(items) {
             return vec![(format!("`[[{path}]]`"), items)];
         }
-        let by_rate = self.resolve(&value["additionalProperties"]).1;
-        if path.ends_with("by_rate") && is_table(by_rate) {
-            return vec![(format!("`[{path}.<rate>]`"), by_rate)];
+        let each = self.resolve(&value["additionalProperties"]).1;
+        if path.ends_with("by_rate") && is_table(each) {
+            return vec![(format!("`[{path}.<rate>]`"), each)];
+        }
+        if path.ends_with("named") && is_table(each) {
+            return vec![(format!("`[{path}.<name>]`"), each)];
         }
         let variants = list(&value["oneOf"]).iter().filter(|variant| is_table(variant));
         let kind = |variant: &'a Json| &variant["properties"]["kind"]["const"];

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use fabric_model::ids::NodeId;
 use fabric_model::invalid::{Invalid, require};
-use fabric_model::topology::{DeviceName, Link, Medium, Topology};
+use fabric_model::topology::{DeviceName, Link, Medium, Topology, check_port_name};
 use fabric_model::units::{Bytes, Duration, Length, Rate};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -81,8 +81,14 @@ struct Cable {
     /// The device at one end. In a server, name the NIC too, as in "gpu07/nic-3", or else a GPU that has
     /// none, as in "gpu07/gpu-1".
     a: String,
+    /// The name of the port at that end, such as "Ethernet80", which outputs then use in place of its number.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    a_port: Option<String>,
     /// The device at the other end.
     b: String,
+    /// The name of the port at the other end.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    b_port: Option<String>,
     /// Its rate.
     #[serde(skip_serializing_if = "Option::is_none")]
     rate: Option<Rate>,
@@ -124,7 +130,7 @@ impl Cabled {
         let nodes = self.nodes(servers).map_err(locate)?;
 
         let (mut links, mut overrides) = (Vec::new(), Vec::new());
-        let mut ports = vec![0; nodes.all.len()];
+        let mut ports = vec![Vec::new(); nodes.all.len()];
         for (index, cable) in self.cables.iter().enumerate() {
             let entry = table.items("cables").get(index).unwrap_or(table);
             let (link, own) =
@@ -134,7 +140,7 @@ impl Cabled {
         }
         apply_overrides(&mut links, |index, _| (&overrides[index], index), &self.links)
             .map_err(locate)?;
-        let topology = nodes.into_topology(&links);
+        let topology = nodes.into_topology(&links).with_port_names(ports);
         check_routes(&topology).map_err(|error| error.at(table.location_of("devices")))?;
         Ok(topology)
     }
@@ -180,8 +186,12 @@ impl Role {
 }
 
 impl Cable {
-    /// Returns its link, and what it says of the link's properties. It adds to its nodes' counts of `ports`.
-    fn read(&self, nodes: &Nodes, ports: &mut [usize]) -> Result<(Link, LinkOverrides), Invalid> {
+    /// Returns its link, and what it says of the link's properties. It adds the names of its ends to its nodes' `ports`.
+    fn read(
+        &self,
+        nodes: &Nodes,
+        ports: &mut [Vec<Option<String>>],
+    ) -> Result<(Link, LinkOverrides), Invalid> {
         let (a, b) = (nodes.find(&self.a)?, nodes.find(&self.b)?);
         let refuse = |problem: String, remedy: &str| Err(Invalid::new(&[], problem, remedy));
         if a == b {
@@ -192,9 +202,19 @@ impl Cable {
             let problem = "this cable joins the separate storage network to another switch";
             return refuse(problem.to_owned(), "give all those switches the role \"switch\"");
         }
-        for (node, name) in [(a, &self.a), (b, &self.b)] {
-            ports[node.index()] += 1;
-            if ports[node.index()] > Topology::MAX_PORTS {
+        for (node, name, port) in [(a, &self.a, &self.a_port), (b, &self.b, &self.b_port)] {
+            let ports = &mut ports[node.index()];
+            if let Some(text) = port {
+                check_port_name(text)?;
+                if ports.contains(port) {
+                    return refuse(
+                        format!("{text} of {name} has two cables"),
+                        "give each port one cable",
+                    );
+                }
+            }
+            ports.push(port.clone());
+            if ports.len() > Topology::MAX_PORTS {
                 let remedy = format!("give it at most {} cables", Topology::MAX_PORTS);
                 return refuse(format!("{name} has too many ports"), &remedy);
             }

@@ -1,5 +1,6 @@
 //! The `[servers]` table.
 
+use fabric_model::fault::MIN_HOST_RATE;
 use fabric_model::ids::NodeId;
 use fabric_model::invalid::{Invalid, require};
 use fabric_model::topology::{GpuArchitecture, ScaleUp, Topology};
@@ -38,6 +39,13 @@ pub(crate) struct Servers {
     /// The one-way delay between two GPUs of a domain.
     #[serde(default = "default_latency")]
     scale_up_latency: Duration,
+    /// The most that one GPU can send through all its NICs together, and the most that it can receive. That
+    /// is the limit of its PCIe link: about "400Gbps" for 16 lanes of PCIe 5. Unset, only its cables limit it.
+    // Off by default, because which PCIe links lie between a GPU and its NICs depends on the server. Set it
+    // if a GPU has several NICs: with four of 400 Gb/s it then gets 49 GB/s and not 195. See
+    // journal/1442-a-host-that-is-slower-than-its-links.md.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pcie_rate: Option<Rate>,
 }
 
 /// A kind of GPU.
@@ -72,6 +80,16 @@ impl Gpu {
         Rate::from_mbps(f64::from(megabytes_per_second * 8))
     }
 
+    /// About what its 16 lanes carry in each direction. An A100 has PCIe 4, Hopper has PCIe 5, and Blackwell has
+    /// at most PCIe 6.
+    fn pcie_rate(self) -> Rate {
+        Rate::from_gbps(match self.architecture() {
+            GpuArchitecture::Ampere => 200.0,
+            GpuArchitecture::Hopper => 400.0,
+            GpuArchitecture::Blackwell => 800.0,
+        })
+    }
+
     fn architecture(self) -> GpuArchitecture {
         match self {
             Self::A100 => GpuArchitecture::Ampere,
@@ -102,6 +120,7 @@ pub(super) struct ServerShape {
     pub nics: u32,
     domain: u32,
     scale_up: ScaleUp,
+    pcie_rate: Option<Rate>,
 }
 
 impl Servers {
@@ -156,7 +175,23 @@ impl Servers {
             nvls_efficiency: self.gpu.nvls_efficiency(),
             architecture: self.gpu.architecture(),
         };
-        Ok(ServerShape { gpus, nics, domain, scale_up })
+        let pcie_rate = self.pcie_rate;
+        let is_moving = pcie_rate.is_none_or(|rate| rate >= MIN_HOST_RATE);
+        require(is_moving, "servers.pcie_rate", &format!("at least {MIN_HOST_RATE}"))?;
+        Ok(ServerShape { gpus, nics, domain, scale_up, pcie_rate })
+    }
+
+    /// Warns if each GPU has several NICs that are faster together than its PCIe link, and nothing limits them.
+    pub(crate) fn warning_of_pcie(&self, topology: &Topology, root: &TomlNode) -> Option<String> {
+        let (nics, limit) = (self.nics? / self.gpus?, self.gpu.pcie_rate());
+        let rate = topology.nic_rate(topology.hosts_of(topology.servers().next()?)[0]);
+        (self.pcie_rate.is_none() && nics > 1 && rate > limit).then(|| {
+            format!(
+                "{}: the {nics} NICs of each GPU have {rate} together, but the PCIe link of such a GPU carries only \
+                 about {limit}; to simulate that limit, set `servers.pcie_rate`",
+                root.location_of("servers.nics")
+            )
+        })
     }
 
     /// Refuses a number of `hosts` that does not make whole servers, and fills in `count`.
@@ -195,6 +230,9 @@ impl ServerShape {
     /// Groups `hosts` into servers and domains. The last domain may have fewer servers than the rest.
     pub fn group(self, hosts: &[NodeId], topology: Topology) -> Topology {
         let groups = |size: u32| hosts.chunks(size as usize).map(<[_]>::to_vec).collect();
-        topology.with_servers(groups(self.gpus)).with_domains(groups(self.domain), self.scale_up)
+        topology
+            .with_servers(groups(self.gpus))
+            .with_domains(groups(self.domain), self.scale_up)
+            .with_pcie_rate(self.pcie_rate)
     }
 }

@@ -45,7 +45,7 @@ impl Default for Sizing {
 
 /// A sizing whose inputs have been checked.
 pub struct Sizer {
-    fixed_tiers: BTreeSet<&'static str>,
+    fixed_tiers: BTreeSet<String>,
     driver: Driver,
     /// One for each scheme.
     ladders: Vec<Ladder>,
@@ -57,7 +57,7 @@ pub struct Sizer {
 #[derive(Debug)]
 pub struct BufferSizes {
     /// The tiers that have a buffer of their own, which is not searched.
-    pub fixed_tiers: BTreeSet<&'static str>,
+    pub fixed_tiers: BTreeSet<String>,
     /// The seeds that were searched.
     pub seeds: Range<u64>,
     /// The seeds on which each answer was checked.
@@ -121,8 +121,8 @@ impl Sizing {
                 return Err(Error::Refused(problem.into()));
             }
             let switch = fabric.settings.switch;
-            let fixed = switch.tiers().filter(|(.., own)| own.buffer.is_some());
-            fixed_tiers.extend(fixed.map(|(_, name, _)| name));
+            let fixed = switch.own_tables().filter(|it| it.settings.buffer.is_some());
+            fixed_tiers.extend(fixed.map(|it| it.name.to_owned()));
             let largest = self.largest.unwrap_or(switch.buffer * 4);
             if !(Bytes(1000)..=largest).contains(&self.smallest) {
                 return Err(Error::Refused(format!(

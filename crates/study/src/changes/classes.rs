@@ -58,7 +58,7 @@ const CLASSES: &[(KeyClass, &str, &str)] = &[
         "switch",
         "alpha_scales_with_rate cell latency slices xon_offset_counts",
     ),
-    (SETTING, "switch.ecn", "kmin kmax pmax"),
+    (SETTING, "switch.ecn", "enabled kmin kmax pmax"),
     (
         SETTING,
         "switch.trimming",
@@ -93,7 +93,7 @@ const CLASSES: &[(KeyClass, &str, &str)] = &[
          ll_network_step_latency ll_start_latency network_step_latency scale_up_step_latency schedule \
          simple_network_step_latency simple_start_latency start_latency tuner_rules wire_latency",
     ),
-    (HARDWARE, "servers", "count domain gpu gpus nics scale_up_rate"),
+    (HARDWARE, "servers", "count domain gpu gpus nics pcie_rate scale_up_rate"),
     (KeyClass::Assumption, "servers", "scale_up_latency"),
     (HARDWARE, "storage", "attach client_rate hosts hosts_per_leaf rate"),
     (KeyClass::Assumption, "topology", "delay loss"),
@@ -102,7 +102,7 @@ const CLASSES: &[(KeyClass, &str, &str)] = &[
     (
         HARDWARE,
         "topology",
-        "a b core file hosts hosts_per_leaf kind leaf_uplinks leaves length link medium \
+        "a a_port b b_port core file hosts hosts_per_leaf kind leaf_uplinks leaves length link medium \
          oversubscription planes pods rails rate servers_per_leaf spine_oversubscription \
          spine_uplinks spines",
     ),
@@ -121,7 +121,8 @@ impl KeyClass {
                 return Some(of_load(list, rest));
             }
             ["topology", table, name] if LINK_TABLES.contains(&table) => format!("topology.{name}"),
-            ["switch", "leaf" | "spine" | "core", ref rest @ ..] => {
+            ["switch", "leaf" | "spine" | "core", ref rest @ ..]
+            | ["switch", "named", _, ref rest @ ..] => {
                 format!("switch.{}", rest.join("."))
             }
             _ => key.name.clone(),

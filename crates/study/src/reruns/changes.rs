@@ -11,7 +11,7 @@ use fabric_model::Experiment;
 use fabric_model::schemes::AnyScheme;
 use fabric_model::settings::{Balance, Headroom, PathSelection, Recovery, Settings, TimeoutAction};
 use fabric_model::topology::Topology;
-use fabric_model::units::Bytes;
+use fabric_model::units::{Bytes, Duration};
 use fabric_model::workload::{Flow, LoadKind, Reads, Traffic};
 
 /// No load fills a buffer of this size.
@@ -47,15 +47,13 @@ pub(super) fn apply(
                 let kept = all.filter(|(position, _)| !entries.contains(position));
                 settings.nic.slow_receivers = kept.map(|(_, entry)| entry).collect();
             }
+            Removal::NamedSwitches(names) => {
+                settings.switch.named.retain(|it, _| !names.contains(it))
+            }
             Removal::Stragglers => remove_stragglers(&mut traffic),
             Removal::LateSenders => start_late_senders_sooner(&mut traffic),
             Removal::Reordering => settings.nic.recovery = Recovery::SelectiveRepeat,
-            Removal::EarlyTimeouts => {
-                let least = fabric.base_rtt * 2;
-                settings.nic.timeout_action = TimeoutAction::Probe;
-                settings.nic.rto = settings.nic.rto.max(least);
-                settings.nccl.rto = settings.nccl.rto.map(|rto| rto.max(least));
-            }
+            Removal::EarlyTimeouts => probe_at_timeouts(&mut settings, fabric.base_rtt * 2),
             Removal::Pauses => unlimit_buffers(&mut settings),
             Removal::Collisions { by_nics } => {
                 // A switch sees only its own queues, so it could not avoid a slow link further on.
@@ -101,7 +99,7 @@ fn give_headroom(settings: &mut Settings, topology: &Topology, original: &Experi
     let (frame, groups) =
         (original.fabric.largest_frame(), settings.priorities.lossless.iter().count());
     let needed = |node| {
-        let switch = settings.switch.of_tier(topology.tier(node));
+        let switch = original.fabric.switch_settings(node).clone();
         let settings = Settings { switch, ..settings.clone() };
         let links = topology.port_ids(node).map(|port| topology.incoming(node, port));
         links.map(|link| Headroom::Auto.on(link, &settings, frame).0).sum::<u64>()
@@ -111,18 +109,25 @@ fn give_headroom(settings: &mut Settings, topology: &Topology, original: &Experi
     settings.switch.headroom = Headroom::Auto;
     settings.switch.shared_headroom = None;
     settings.switch.buffer += added;
-    for tier in settings.switch.tiers_mut() {
+    for tier in settings.switch.own_settings_mut() {
         tier.headroom = None;
         tier.shared_headroom = None;
         tier.buffer = tier.buffer.map(|buffer| buffer + added);
     }
 }
 
+/// Makes senders ask their receivers before they resend, and wait for at `least` this long first.
+fn probe_at_timeouts(settings: &mut Settings, least: Duration) {
+    settings.nic.timeout_action = TimeoutAction::Probe;
+    settings.nic.rto = settings.nic.rto.max(least);
+    settings.nccl.rto = settings.nccl.rto.map(|rto| rto.max(least));
+}
+
 fn unlimit_buffers(settings: &mut Settings) {
     settings.switch.buffer = UNLIMITED_BUFFER;
     settings.switch.queue_limit = None;
     settings.switch.xoff = None;
-    for tier in settings.switch.tiers_mut() {
+    for tier in settings.switch.own_settings_mut() {
         tier.buffer = tier.buffer.max(Some(UNLIMITED_BUFFER));
         tier.xoff = None;
     }
@@ -161,8 +166,13 @@ fn start_late_senders_sooner(traffic: &mut Traffic) {
 /// that sends nothing.
 fn remove_loads(traffic: &mut Traffic, positions: &[usize]) {
     for &position in positions {
-        traffic.loads[position].kind =
-            LoadKind::Reads(Reads { bytes: Bytes(1), fan_in: 1, clients: 0, reads: Vec::new() });
+        traffic.loads[position].kind = LoadKind::Reads(Reads {
+            bytes: Bytes(1),
+            fan_in: 1,
+            clients: 0,
+            are_clients_servers: false,
+            reads: Vec::new(),
+        });
     }
 }
 

@@ -19,7 +19,10 @@ const NOT_MODELLED: &str = "The bandwidth of a host's memory and PCIe, and its C
 /// For these labels and what each was given.
 pub fn assumptions(variants: &[(&str, &Fabric)]) -> Vec<String> {
     let schemes = variants.iter().map(|(label, fabric)| of_scheme(label, fabric));
-    let not_modelled = (!variants.is_empty()).then(|| NOT_MODELLED.to_owned());
+    let not_modelled = variants.first().map(|(_, fabric)| match pcie_limit(fabric) {
+        Some(limit) => format!("{limit} A host's memory and CPUs are not modelled."),
+        None => NOT_MODELLED.to_owned(),
+    });
     schemes.chain(merged(variants, of_settings)).chain(not_modelled).collect()
 }
 
@@ -30,13 +33,16 @@ pub fn main_assumptions(variants: &[(&str, &Fabric)]) -> Vec<String> {
         let [switch_latency, nic_latency] =
             [switch.latency, nic.send_latency + nic.receive_latency]
                 .map(|latency| Nanos::from(latency.as_nanos()));
+        let hosts = match pcie_limit(fabric) {
+            Some(limit) => format!("{limit} Hosts' CPUs and memory"),
+            None => "Hosts' CPUs, memory and PCIe".to_owned(),
+        };
         let latencies = format!(
-            "Each switch adds {switch_latency}, and the two NICs add {nic_latency}. Hosts' CPUs, \
-             memory and PCIe are not modelled."
+            "Each switch adds {switch_latency}, and the two NICs add {nic_latency}. {hosts} are not modelled."
         );
         let of_tiers = switch
-            .tiers()
-            .filter_map(|(_, name, own)| Some(format!("{} ({name})", own.preset.as_ref()?)));
+            .own_tables()
+            .filter_map(|it| Some(format!("{} ({})", it.settings.preset.as_ref()?, it.name)));
         let chip = listed(switch.preset.iter().cloned().chain(of_tiers)).map(|preset| {
             format!("Switches resemble the {preset}, whose figures are not from a data sheet.")
         });
@@ -49,6 +55,11 @@ pub fn main_assumptions(variants: &[(&str, &Fabric)]) -> Vec<String> {
         let routing = routing(&fabric.settings).to_owned();
         [load, routing, flow_control].into_iter().chain(chip).chain([latencies]).collect()
     })
+}
+
+fn pcie_limit(Fabric { topology, .. }: &Fabric) -> Option<String> {
+    let rate = topology.hosts().find_map(|it| topology.pcie_limit(it))?;
+    Some(format!("PCIe limits each GPU to {rate} in each direction."))
 }
 
 /// Gives each sentence once, and says for which variants it holds if not for all.
@@ -86,9 +97,10 @@ fn of_scheme(label: &str, fabric: &Fabric) -> String {
         needs,
         hardware.chip_sentence("it"),
         (hardware.availability != Availability::Standard).then(|| hardware.sources.join(" ")),
-        (!fabric.ecn.by_rate().is_empty()).then(|| {
-            format!("ECN thresholds: {}.", fabric_model::describe_ecn(&fabric.ecn_in_force()))
-        }),
+        Some(fabric.ecn_in_force())
+            .filter(|it| !it.is_empty())
+            .map(|it| format!("ECN thresholds: {}.", fabric_model::describe_ecn(&it))),
+        fabric.switches_without_ecn().map(|switches| format!("ECN is off on {switches}.")),
         (fabric.ack_interval > 1)
             .then(|| format!("One ACK covers up to {} packets.", fabric.ack_interval)),
         cnp_scope(fabric),
@@ -122,9 +134,11 @@ fn watchdog(settings: &Settings) -> String {
             "A lossless watchdog releases any port that has been paused for nearly {bound}. No \
              switch on sale has it."
         ),
-        WatchdogAction::Drop => {
+        action @ (WatchdogAction::Drop | WatchdogAction::Forward) => {
             let detection = Nanos::from(settings.watchdog.detection().as_nanos());
-            let flushes = format!("A watchdog flushes any queue that stays paused for {detection}");
+            let acts =
+                if action == WatchdogAction::Drop { "flushes" } else { "ignores the pauses of" };
+            let flushes = format!("A watchdog {acts} any queue that stays paused for {detection}");
             match settings.watchdog.detection_time {
                 Some(_) => format!("{flushes}."),
                 None => format!(

@@ -160,12 +160,9 @@ impl NextStep {
         Self::new(&purpose, words)
     }
 
-    /// The export of the scenario that was `given`, or else of the run's own `file`, unless it would be refused.
+    /// The export of the scenario that was `given`, or else of the run's own `file`.
     fn export(given: Option<&String>, file: &Path, chosen: &SchemeResult, dir: &Path) -> Self {
         let scenario = given.cloned().unwrap_or_else(|| quoted_path(file));
-        if fabric_config::export::has_mixed_switches(file) {
-            return Self::new("to see each tier's switches", [format!("describe {scenario}")]);
-        }
         let words = [
             format!("config export {scenario}"),
             flag("scheme", &chosen.scheme),

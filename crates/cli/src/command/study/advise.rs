@@ -104,12 +104,8 @@ pub fn advise(args: &Args) -> Outcome {
     }
     let [advised, config] =
         ["advised.toml", "config"].map(|name| quoted(&dir.join(name).to_string_lossy()));
-    let file = dir.join("advised.toml");
     let dir = dir.display();
     let next = match advice.outcome {
-        advice::Outcome::Meets if fabric_config::export::has_mixed_switches(&file) => {
-            format!("\nNext, to see each tier's switches: fabric-bench describe {advised}")
-        }
         advice::Outcome::Meets => {
             format!("\nNext: fabric-bench config export {advised} --out {config}")
         }

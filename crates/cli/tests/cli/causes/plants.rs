@@ -35,6 +35,7 @@ impl Pair {
             | Cause::Compute
             | Cause::LateStart
             | Cause::Headroom
+            | Cause::OddSwitch
             | Cause::Reordering => {
                 unreachable!("the campaign does not plant {cause}")
             }

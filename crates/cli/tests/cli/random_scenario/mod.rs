@@ -4,6 +4,7 @@ pub mod buffer_settings;
 pub mod combined;
 mod faulty;
 pub mod incasts;
+pub mod odd_devices;
 pub mod rails;
 pub mod writes;
 

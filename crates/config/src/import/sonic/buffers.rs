@@ -1,6 +1,6 @@
 //! The size of a switch's buffer, and the thresholds and headroom of its lossless priority groups.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use fabric_model::ids::Priority;
 use fabric_model::settings::SwitchSettings;
@@ -15,7 +15,7 @@ use crate::import::draft::Draft;
 use crate::import::hardware::Chip;
 use crate::import::input::Error;
 use crate::import::notes::{Notes, counted, some_of};
-use crate::import::tally::{Tally, commonest};
+use crate::import::tally::{Decision, SwitchTally, Tally, commonest};
 
 /// A switch's ingress pool.
 #[derive(Default)]
@@ -86,44 +86,57 @@ pub(in crate::import) fn buffers(
     }
 
     let groups = classes.lossless.iter().count() as u64;
-    let (mut reserve, mut shares_headroom) = (Bytes::ZERO, false);
+    let (mut reserves, mut sharing) = (None, BTreeSet::new());
     if groups > 0 {
         describe_threshold(ports, &profiles, draft, notes);
-        shares_headroom = describe_shared_headroom(&switches, groups, draft, notes)?;
-        reserve = describe_reserve_and_xon(&switches, chip, draft, notes);
+        sharing = describe_shared_headroom(&switches, groups, draft, notes)?;
+        reserves = Some(describe_reserve_and_xon(&switches, chip, draft, notes));
         note_missing_headroom(ports, &profiles, notes);
         check_other_classes(ports, &profiles, classes, notes)?;
     }
-    let mut tally = Tally::of("switch");
+    let mut tally = SwitchTally::of("switch");
     for switch in &switches {
+        let reserve = reserves.as_ref().and_then(|it| it.at(switch.name).or(it.usual.as_ref()));
+        let reserve = reserve.copied().unwrap_or(SwitchSettings::default().reserve);
+        let shares_headroom = sharing.contains(switch.name);
         // The model takes reserves and headroom out of the buffer, and the rest is the pool.
         let headroom = switch.headrooms().filter(|_| !shares_headroom).unwrap_or_default();
         let reserved = (reserve * switch.ports.len() as u64 + headroom) * groups;
         // On NVIDIA's chips the shared headroom is memory beside the pool, and on others a part of it.
         let shared = switch.pool.shared_headroom.unwrap_or_default();
-        let pool = |size: Bytes| if chip.is_spectrum { size } else { size.saturating_sub(shared) };
+        let pool = |size: Bytes| {
+            if chip.is_spectrum(switch.name) { size } else { size.saturating_sub(shared) }
+        };
         let used_shared = if shares_headroom { shared } else { Bytes::ZERO };
         let size = switch.pool.size.map(|size| pool(size) + used_shared + reserved);
-        tally.add(switch.name, size.or(switch.pool.whole));
+        tally.add(switch.name, switch.name, size.or(switch.pool.whole));
     }
     let what = "The size of the buffer, as the ingress pool and what the cabled ports reserve,";
-    match tally.decide(what, notes).or(chip.buffer) {
-        Some(size) => draft.set_text(
-            "switch.buffer",
-            size,
-            "the ingress pool, with the cabled ports' reserves and headroom",
-        ),
-        None if chip.preset.is_some() => {
-            notes.assumed("All of the chip's buffer is available to RoCE.")
-        }
-        None => {
-            notes.assumed(format!("A switch has a buffer of {}.", SwitchSettings::default().buffer))
-        }
-    }
+    // Switches with the same pool are configured alike, however many of their ports have cables.
+    let sizes = match switches.iter().filter_map(|it| it.pool.size.or(it.pool.whole)).all_equal() {
+        true => tally.decide_for_all(what, notes),
+        false => tally.decide(what, notes),
+    };
+    describe_size(&sizes, chip, draft, notes);
     if switches.iter().any(|it| it.pool.size.is_none() && it.pool.whole.is_some()) {
         notes.assumed("The switch sizes its ingress pool itself, so the buffer is as large as the largest egress pool.");
     }
     Ok(profiles.iter().map(|profile| profile.xoff).collect())
+}
+
+/// Sets the size of each switch's buffer, as its files give it or else as a list of switches does.
+fn describe_size(sizes: &Decision<Bytes>, chip: &Chip, draft: &mut Draft, notes: &mut Notes) {
+    const ORIGIN: &str = "the ingress pool, with the cabled ports' reserves and headroom";
+    let set = |draft: &mut Draft, &size: &Bytes| draft.set_text("switch.buffer", size, ORIGIN);
+    if sizes.write_over_presets(draft, set)
+        || chip.buffer.write_over_presets(draft, |draft, &size| set(draft, &Bytes(size)))
+    {
+        return;
+    }
+    notes.assumed(match chip.preset {
+        Some(_) => "All of the chip's buffer is available to RoCE.".to_owned(),
+        None => format!("A switch has a buffer of {}.", SwitchSettings::default().buffer),
+    });
 }
 
 impl SwitchBuffer<'_> {
@@ -133,66 +146,82 @@ impl SwitchBuffer<'_> {
     }
 }
 
+/// When a port sends XOFF, in the terms of a scenario.
+#[derive(Clone, Copy, PartialEq)]
+enum Xoff {
+    Static(Bytes),
+    Alpha(f64),
+}
+
+impl Xoff {
+    /// Returns the setting that gives a `port` this `threshold`, whether or not alpha `scales` with its speed.
+    fn of(port: &SwitchPort, threshold: Threshold, scales: bool) -> Self {
+        let factor = if scales { port.rate.ratio(Rate::REFERENCE) } else { 1.0 };
+        match threshold {
+            Threshold::Static(bytes) => Self::Static(bytes),
+            Threshold::Dynamic(exponent) => Self::Alpha(2f64.powi(exponent) / factor),
+        }
+    }
+}
+
 fn describe_threshold(
     ports: &[SwitchPort],
     profiles: &[LosslessProfile],
     draft: &mut Draft,
     notes: &mut Notes,
 ) {
-    let thresholds =
-        ports.iter().zip(profiles).filter_map(|(port, it)| Some((port, it.threshold?)));
-    let at_reference = |(port, threshold): (&SwitchPort, Threshold)| match threshold {
-        Threshold::Dynamic(exponent) => {
-            Some(2f64.powi(exponent) / port.rate.ratio(Rate::REFERENCE))
-        }
-        Threshold::Static(_) => None,
+    let settings = |scales| {
+        let each = ports.iter().zip(profiles);
+        each.filter_map(move |(port, it)| Some((port, Xoff::of(port, it.threshold?, scales))))
     };
-    if !thresholds.clone().map(|it| it.1).all_equal()
-        && let Ok(Some(alpha)) = thresholds.clone().map(at_reference).all_equal_value()
-    {
-        draft.set(
-            "switch.alpha",
-            format_args!("{alpha:?}"),
-            "two to the power of dynamic_th, at 100 Gb/s",
-        );
-        return draft.set(
-            "switch.alpha_scales_with_rate",
-            true,
-            "dynamic_th rises with a port's speed",
-        );
-    }
-    let mut tally = Tally::of("port");
-    thresholds.for_each(|(port, threshold)| tally.add(port, Some(threshold)));
-    match tally.decide("The threshold for PFC", notes) {
-        Some(Threshold::Static(bytes)) => {
-            draft.set_text("switch.xoff", bytes, "BUFFER_PROFILE static_th")
+    let is_one_value = |scales| settings(scales).map(|it| it.1).all_equal();
+    let is_one_for_each_switch = |scales| {
+        let by_switch = settings(scales).map(|(port, it)| (&port.end.device, it)).into_group_map();
+        by_switch.values().all(|values| values.iter().all_equal())
+    };
+    let scales = (is_one_value(true) && !is_one_value(false))
+        || (is_one_for_each_switch(true) && !is_one_for_each_switch(false));
+
+    let mut tally = SwitchTally::of("port");
+    settings(scales).for_each(|(port, xoff)| tally.add(&port.end.device, port, Some(xoff)));
+    let show = |xoff: &Xoff| match *xoff {
+        Xoff::Static(bytes) => Threshold::Static(bytes).to_string(),
+        Xoff::Alpha(alpha) if scales => format!("an alpha of {alpha} at 100 Gb/s"),
+        Xoff::Alpha(alpha) => Threshold::Dynamic(alpha.log2() as i32).to_string(),
+    };
+    let set = |draft: &mut Draft, xoff: &Xoff| match *xoff {
+        Xoff::Static(bytes) => draft.set_text("switch.xoff", bytes, "BUFFER_PROFILE static_th"),
+        Xoff::Alpha(alpha) => {
+            let origin = match scales {
+                true => "two to the power of dynamic_th, at 100 Gb/s".to_owned(),
+                false => format!("BUFFER_PROFILE dynamic_th = {}", alpha.log2() as i32),
+            };
+            draft.set("switch.alpha", format_args!("{alpha:?}"), &origin);
         }
-        Some(Threshold::Dynamic(exponent)) => {
-            let alpha = 2f64.powi(exponent);
-            draft.set(
-                "switch.alpha",
-                format_args!("{alpha:?}"),
-                &format!("BUFFER_PROFILE dynamic_th = {exponent}"),
-            );
-        }
-        None => notes.assumed(format!(
+    };
+    if !tally.decide_showing("The threshold for PFC", show, notes).write(draft, set) {
+        notes.assumed(format!(
             "The dynamic threshold for PFC is {}.",
             SwitchSettings::default().alpha
-        )),
+        ));
+    }
+    if scales {
+        draft.set("switch.alpha_scales_with_rate", true, "dynamic_th rises with a port's speed");
     }
 }
 
-/// Sets the pool of shared headroom, and returns whether there is one.
-fn describe_shared_headroom(
-    switches: &[SwitchBuffer],
+/// Sets the pool of shared headroom, and returns the switches that have one.
+fn describe_shared_headroom<'a>(
+    switches: &[SwitchBuffer<'a>],
     groups: u64,
     draft: &mut Draft,
     notes: &mut Notes,
-) -> Result<bool, Error> {
+) -> Result<BTreeSet<&'a str>, Error> {
     const KEY: &str = "switch.shared_headroom";
-    let (mut sizes, mut ratios) = (Tally::of("switch"), Tally::of("switch"));
+    let (mut sizes, mut ratios) = (SwitchTally::of("switch"), Tally::of("switch"));
+    let mut sharing = BTreeSet::from_iter(switches.iter().map(|it| it.name));
     for switch in switches {
-        sizes.add(switch.name, Some(switch.pool.shared_headroom));
+        sizes.add(switch.name, switch.name, Some(switch.pool.shared_headroom));
         let ratio = dynamic_parameter(switch.ports[0].0.db(), "over_subscribe_ratio");
         ratios.add(
             switch.name,
@@ -215,44 +244,55 @@ fn describe_shared_headroom(
                 format_args!("{percent}%"),
                 "BUFFER_POOL xoff, as a share of all headroom",
             );
-            return Ok(true);
+            return Ok(sharing);
         }
     }
     let show = |size: &Option<Bytes>| size.map_or("none".to_owned(), |size| size.to_string());
-    if let Some(size) = sizes.decide_showing("The pool of shared headroom", show, notes).flatten() {
-        draft.set_text(KEY, size, "BUFFER_POOL xoff");
-    } else if let Some(ratio) = ratios.decide("over_subscribe_ratio", notes) {
-        draft.set_text(KEY, format_args!("{}%", 100.0 / f64::from(ratio)), "over_subscribe_ratio");
-    } else {
-        return Ok(false);
+    let sizes = sizes.decide_showing("The pool of shared headroom", show, notes);
+    let is_usual = matches!(sizes.usual, Some(Some(_)));
+    sizes.write(draft, |draft, size| match size {
+        Some(size) => draft.set_text(KEY, size, "BUFFER_POOL xoff"),
+        None if is_usual => draft.set_text(KEY, "auto", "each port has its own headroom"),
+        None => {}
+    });
+    match (!is_usual).then(|| ratios.decide("over_subscribe_ratio", notes)).flatten() {
+        Some(ratio) => draft.set_text(
+            KEY,
+            format_args!("{}%", 100.0 / f64::from(ratio)),
+            "over_subscribe_ratio",
+        ),
+        None => sharing.retain(|switch| matches!(sizes.at(switch), Some(Some(_)))),
     }
-    Ok(true)
+    Ok(sharing)
 }
 
-/// Sets a priority group's reserve and its XON threshold, and returns the reserve.
+/// Sets a priority group's reserve and its XON threshold, and returns the reserves.
 fn describe_reserve_and_xon(
     switches: &[SwitchBuffer],
     chip: &Chip,
     draft: &mut Draft,
     notes: &mut Notes,
-) -> Bytes {
+) -> Decision<Bytes> {
     let (mut reserves, mut offsets, mut floors) =
-        (Tally::of("port"), Tally::of("port"), Vec::new());
+        (SwitchTally::of("port"), SwitchTally::of("port"), Vec::new());
     for switch in switches {
         for (port, profile) in &switch.ports {
-            let reserve = profile.reserve(chip, switch.pool.shared_headroom.is_some());
-            reserves.add(port, reserve);
-            offsets.add(port, profile.xon_offset);
+            let reserve = profile
+                .reserve(chip.is_spectrum(switch.name), switch.pool.shared_headroom.is_some());
+            reserves.add(switch.name, port, reserve);
+            offsets.add(switch.name, port, profile.xon_offset);
             floors.extend(profile.xon.filter(|&xon| Some(xon) > reserve));
         }
     }
     let usual = SwitchSettings::default();
-    match offsets.decide("xon_offset", notes) {
-        Some(offset) => draft.set_text("switch.xon_offset", offset, "BUFFER_PROFILE xon_offset"),
-        None => notes.assumed(format!(
+    let set = |draft: &mut Draft, offset: &Bytes| {
+        draft.set_text("switch.xon_offset", offset, "BUFFER_PROFILE xon_offset")
+    };
+    if !offsets.decide("xon_offset", notes).write(draft, set) {
+        notes.assumed(format!(
             "A port sends XON once it is {} below its threshold.",
             usual.xon_offset
-        )),
+        ));
     }
     if !floors.is_empty() {
         let floors = some_of(floors);
@@ -260,15 +300,13 @@ fn describe_reserve_and_xon(
             "A lossless profile's xon ({floors}), below which a real port always sends XON."
         ));
     }
-    let reserve = reserves.decide("The reserve of a lossless priority group", notes);
-    match reserve {
-        Some(reserve) => {
-            draft.set_text("switch.reserve", reserve, "BUFFER_PROFILE size, without any headroom")
-        }
-        None => notes
-            .assumed(format!("Each lossless priority of a port has {} of its own.", usual.reserve)),
+    let reserves = reserves.decide("The reserve of a lossless priority group", notes);
+    let origin = "BUFFER_PROFILE size, without any headroom";
+    if !reserves.write(draft, |draft, reserve| draft.set_text("switch.reserve", reserve, origin)) {
+        notes
+            .assumed(format!("Each lossless priority of a port has {} of its own.", usual.reserve));
     }
-    reserve.unwrap_or(usual.reserve)
+    reserves
 }
 
 fn note_missing_headroom(ports: &[SwitchPort], profiles: &[LosslessProfile], notes: &mut Notes) {
@@ -372,10 +410,10 @@ impl LosslessProfile {
 
     /// Returns the bytes that are the group's own. On NVIDIA's chips, `size` includes the headroom unless
     /// that is shared.
-    pub(super) fn reserve(&self, chip: &Chip, shares_headroom: bool) -> Option<Bytes> {
+    pub(super) fn reserve(&self, is_spectrum: bool, shares_headroom: bool) -> Option<Bytes> {
         let (size, xoff) = (self.size?, self.xoff.unwrap_or_default());
         let adds_up = size == xoff + self.xon.unwrap_or_default();
-        let includes_headroom = !shares_headroom && size >= xoff && (adds_up || chip.is_spectrum);
+        let includes_headroom = !shares_headroom && size >= xoff && (adds_up || is_spectrum);
         Some(if includes_headroom { size - xoff } else { size })
     }
 }

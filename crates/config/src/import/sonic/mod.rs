@@ -1,11 +1,12 @@
 //! Reads the configuration of SONiC switches.
 //!
-//! This file decides which switch each file is for. `classes`, `buffers` and `queues` then turn the
+//! This file decides which switch each file is for. `classes`, `buffers`, `queues` and `ecn` then turn the
 //! tables of the ports that have cables into settings.
 
 mod buffers;
 mod classes;
 mod config_db;
+mod ecn;
 mod lookup;
 mod port;
 mod profiles;
@@ -310,11 +311,9 @@ impl<'a> Switches<'a> {
         self.own.contains_key(device)
     }
 
-    /// Iterates over the switches whose models are known, each with its model.
-    pub fn models(&self) -> impl Iterator<Item = (&str, &str)> {
-        let own = self.own.iter().map(|(name, switch)| (name.as_str(), switch));
-        let all = own.chain(self.common.iter().map(|switch| ("the others", switch)));
-        all.filter_map(|(name, switch)| Some((name, switch.model()?)))
+    /// Returns the model of `switch`, if its files give one.
+    pub fn model_of(&self, switch: &str) -> Option<&str> {
+        self.of(switch)?.model()
     }
 
     /// Returns what any switch's `DEVICE_NEIGHBOR_METADATA` says that `device` is, such as `Server`.

@@ -1,4 +1,4 @@
-//! What happens at a switch's egress queues: scheduling, ECN marking, limits on lossy packets, trimming,
+//! What happens at a switch's egress queues: scheduling, limits on lossy packets, trimming,
 //! and the PFC watchdog.
 
 use std::collections::BTreeMap;
@@ -6,13 +6,12 @@ use std::fmt;
 
 use fabric_model::Fabric;
 use fabric_model::ids::{Priority, PrioritySet};
-use fabric_model::settings::EcnSettings;
 use fabric_model::units::{Bytes, Duration, Rate};
-use fabric_scenario::Chip as Preset;
 use itertools::Itertools;
 
 use super::classes::{BUFFER_PROFILE, Classes, listed, trims};
 use super::config_db::Value;
+use super::ecn::describe_ecn;
 use super::port::SwitchPort;
 use super::profiles::Threshold;
 use crate::classes::all;
@@ -21,10 +20,10 @@ use crate::import::hardware::Chip;
 use crate::import::input::Error;
 use crate::import::nic::Nics;
 use crate::import::notes::{Notes, some_of};
-use crate::import::tally::Tally;
+use crate::import::tally::{SwitchTally, Tally};
 
-/// A marking threshold that no queue reaches.
-const NEVER: Bytes = Bytes(1_000_000_000_000);
+/// A threshold that no queue reaches.
+pub(super) const NEVER: Bytes = Bytes(1_000_000_000_000);
 
 /// The timers of SONiC's watchdog as it ships, in ms.
 const USUAL_WATCHDOG_MILLIS: u64 = 200;
@@ -128,158 +127,6 @@ fn describe_schedule(
     Ok(schedule)
 }
 
-/// How a queue marks packets.
-#[derive(Clone, Copy, PartialEq)]
-enum Marking {
-    Off,
-    Ramp { kmin: Bytes, kmax: Bytes, percent: u8 },
-}
-
-impl Marking {
-    /// Returns what a `chip` does if it is configured in this way.
-    fn on(self, chip: &Preset, notes: &mut Notes) -> Self {
-        let Self::Ramp { kmin, kmax, percent } = self else { return self };
-        let in_force = chip.marking_in_force(percent);
-        if in_force != percent {
-            notes.check(format!(
-                "green_drop_probability is {percent}, but a {} rounds that down to {in_force}%.",
-                chip.name
-            ));
-        }
-        if in_force == 0 {
-            notes.check(format!(
-                "A green_drop_probability of 0 marks no packet until a queue passes {kmax}, so that is \
-                 both Kmin and Kmax."
-            ));
-            return Self::Ramp { kmin: kmax, kmax, percent: 100 };
-        }
-        Self::Ramp { kmin, kmax, percent: in_force }
-    }
-}
-
-impl fmt::Display for Marking {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Off => f.write_str("no marking"),
-            Self::Ramp { kmin, kmax, percent } => write!(f, "{kmin} to {kmax} at {percent}%"),
-        }
-    }
-}
-
-/// Returns how `port` marks `class`, unless its files do not say. Packets are green, since nothing here
-/// gives them another colour.
-fn marking(
-    port: &SwitchPort,
-    class: Priority,
-    notes: &mut Notes,
-) -> Result<Option<Marking>, Error> {
-    let db = port.db();
-    let mut name = port.of_queue(class, ["QUEUE", "wred_profile", "WRED_PROFILE"])?;
-    if !db.has_table("QUEUE") && !port.switch.is_whole {
-        name = db.keys("WRED_PROFILE").next();
-        if let Some(name) = name {
-            notes.assumed(format!(
-                "There is no QUEUE table, so RoCE's queues use the WRED profile {name}."
-            ));
-        }
-    }
-    let Some(name) = name else {
-        let is_known =
-            port.switch.is_whole || (db.has_table("QUEUE") && db.has_table("WRED_PROFILE"));
-        return Ok(is_known.then_some(Marking::Off));
-    };
-    let field = |field| db.get("WRED_PROFILE", name, field);
-    let is_enabled =
-        field("wred_green_enable").map(|it| it.one_of(&["true", "false"])).transpose()?;
-    let marks = field("ecn").is_some_and(|it| it.text == "ecn_all" || it.text.contains("green"));
-    if !marks && is_enabled == Some("true") {
-        notes.check(format!("The WRED profile {name} drops green packets and does not mark them. The model does neither."));
-    }
-    let thresholds = field("green_min_threshold").zip(field("green_max_threshold"));
-    if marks && thresholds.is_some() && is_enabled.is_none() {
-        notes.check(format!(
-            "The WRED profile {name} lacks wred_green_enable, whose default is false, so it does not mark."
-        ));
-    }
-    let Some((min, max)) = thresholds.filter(|_| marks && is_enabled == Some("true")) else {
-        return Ok(Some(Marking::Off));
-    };
-    let (kmin, kmax) = (min.bytes()?, max.bytes()?);
-    if kmax < kmin {
-        return Err(
-            max.error(&format!("make it at least green_min_threshold, which is {}", kmin.0))
-        );
-    }
-    let percent = field("green_drop_probability").map_or(Ok(100), |it| it.number(0..=100))?;
-    Ok(Some(Marking::Ramp { kmin, kmax, percent }))
-}
-
-fn describe_ecn(
-    ports: &[SwitchPort],
-    classes: &Classes,
-    chip: &Chip,
-    draft: &mut Draft,
-    notes: &mut Notes,
-) -> Result<(), Error> {
-    let (mut by_rate, mut uneven) = (BTreeMap::new(), Vec::new());
-    for port in ports {
-        let used = marking(port, classes.data, notes)?;
-        let chip = chip.of_switch(&port.end.device, port.switch.model());
-        by_rate
-            .entry(port.rate.as_bps() as u64)
-            .or_insert((port.rate, Tally::of("port")))
-            .1
-            .add(port, used.map(|it| it.on(chip, notes)));
-        for class in classes.lossless.iter() {
-            uneven.extend((marking(port, class, notes)? != used).then_some(class));
-        }
-    }
-    if !uneven.is_empty() {
-        let (others, data) = (some_of(uneven), classes.data);
-        notes.check(format!(
-            "Priority {others} is marked differently from priority {data}, but not in the model."
-        ));
-    }
-    let decide = |(rate, tally): (Rate, Tally<_>)| {
-        Some((rate, tally.decide(&format!("ECN marking at {rate}"), notes)?))
-    };
-    let chosen = Vec::from_iter(by_rate.into_values().filter_map(decide));
-    let tables = match chosen.iter().map(|it| it.1).all_equal_value() {
-        Ok(marking) => vec![("switch.ecn".to_owned(), marking)],
-        Err(_) => chosen
-            .iter()
-            .map(|&(rate, it)| (format!("switch.ecn.by_rate.{}", EcnSettings::key_for(rate)), it))
-            .collect(),
-    };
-    if tables.is_empty() {
-        notes.assumed("Switches mark at each scheme's default thresholds, which `fabric-bench describe` shows.");
-    }
-    for (table, marking) in tables {
-        let Marking::Ramp { kmin, kmax, percent } = marking else {
-            notes.check(
-                "RoCE's queues do not mark packets with ECN, so DCQCN will not slow their senders.",
-            );
-            for key in ["kmin", "kmax"] {
-                draft.set_text(
-                    &format!("{table}.{key}"),
-                    NEVER,
-                    "out of reach, because these queues do not mark",
-                );
-            }
-            continue;
-        };
-        draft.set_text(&format!("{table}.kmin"), kmin, "WRED_PROFILE green_min_threshold");
-        draft.set_text(&format!("{table}.kmax"), kmax, "WRED_PROFILE green_max_threshold");
-        let pmax = f64::from(percent) / 100.0;
-        draft.set(
-            &format!("{table}.pmax"),
-            format_args!("{pmax:?}"),
-            "WRED_PROFILE green_drop_probability",
-        );
-    }
-    Ok(())
-}
-
 /// Sets the dynamic threshold of lossy queues, from the lossy queue that matters most and has one.
 fn describe_lossy_limit(
     ports: &[SwitchPort],
@@ -287,7 +134,7 @@ fn describe_lossy_limit(
     draft: &mut Draft,
     notes: &mut Notes,
 ) -> Result<(), Error> {
-    let (mut tally, mut limits) = (Tally::of("port"), Tally::of("port"));
+    let (mut tally, mut limits) = (SwitchTally::of("port"), Tally::of("port"));
     for port in ports {
         for class in [classes.data, classes.cnp]
             .into_iter()
@@ -297,7 +144,7 @@ fn describe_lossy_limit(
             let Some(profile) = port.of_queue(class, BUFFER_PROFILE)? else { continue };
             match Threshold::of(port.db(), profile)? {
                 Some(Threshold::Dynamic(exponent)) => {
-                    tally.add(port, Some(exponent));
+                    tally.add(&port.end.device, port, Some(exponent));
                     break;
                 }
                 Some(Threshold::Static(limit)) if class == classes.data && !trims(port, class)? => {
@@ -317,13 +164,13 @@ fn describe_lossy_limit(
         }
         None => {}
     }
-    match tally.decide("The dynamic_th of lossy queues", notes) {
-        Some(exponent) => {
-            let (alpha, origin) =
-                (2f64.powi(exponent), format!("BUFFER_QUEUE's dynamic_th = {exponent}"));
-            draft.set("switch.lossy_alpha", format_args!("{alpha:?}"), &origin);
-        }
-        None => notes.assumed("A lossy queue may take as much of the buffer as is still free."),
+    let set = |draft: &mut Draft, &exponent: &i32| {
+        let (alpha, origin) =
+            (2f64.powi(exponent), format!("BUFFER_QUEUE's dynamic_th = {exponent}"));
+        draft.set("switch.lossy_alpha", format_args!("{alpha:?}"), &origin);
+    };
+    if !tally.decide("The dynamic_th of lossy queues", notes).write(draft, set) {
+        notes.assumed("A lossy queue may take as much of the buffer as is still free.");
     }
     Ok(())
 }
@@ -347,7 +194,9 @@ fn describe_watchdog(
         let (detection, restoration) = (millis("detection_time")?, millis("restoration_time")?);
         let timers = match (detection, action.unwrap_or("drop")) {
             _ if is_unwatched => None,
-            (Some(detection), "drop") => Some([detection, restoration.unwrap_or(detection)]),
+            (Some(detection), action @ ("drop" | "forward")) => {
+                Some((action, [detection, restoration.unwrap_or(detection)]))
+            }
             (Some(_), action) => {
                 notes.left_out(format!(
                     "The watchdog's action `{action}`. Those ports have no watchdog in the model."
@@ -359,26 +208,29 @@ fn describe_watchdog(
         };
         tally.add(port, Some(timers));
     }
-    let show = |timers: &Option<[u64; 2]>| {
-        timers.map_or("no watchdog".to_owned(), |[detection, restoration]| {
-            format!("detection in {detection} ms and restoration in {restoration} ms")
+    let show = |timers: &Option<(&str, [u64; 2])>| {
+        timers.map_or("no watchdog".to_owned(), |(action, [detection, restoration])| {
+            format!(
+                "`{action}` with detection in {detection} ms and restoration in {restoration} ms"
+            )
         })
     };
     let (timers, origin) = match tally.decide_showing("The PFC watchdog", show, notes) {
         Some(timers) => (timers, "PFC_WD"),
         None => {
             notes.assumed(format!("The PFC watchdog drops a queue's packets after {USUAL_WATCHDOG_MILLIS} ms, as SONiC's does."));
-            (Some([USUAL_WATCHDOG_MILLIS; 2]), "assumed")
+            (Some(("drop", [USUAL_WATCHDOG_MILLIS; 2])), "assumed")
         }
     };
-    let Some([detection, restoration]) = timers.map(|it| it.map(Duration::from_millis)) else {
+    let Some((action, millis)) = timers else {
         notes.check(
             "No PFC watchdog is in force, so a deadlock or a pause storm would last for ever.",
         );
         draft.set_text("watchdog.action", "off", "PFC_WD watches no port");
         return Ok(());
     };
-    draft.set_text("watchdog.action", "drop", origin);
+    let [detection, restoration] = millis.map(Duration::from_millis);
+    draft.set_text("watchdog.action", action, origin);
     draft.set_text("watchdog.detection_time", detection, origin);
     draft.set_text("watchdog.restoration_time", restoration, origin);
     Ok(())

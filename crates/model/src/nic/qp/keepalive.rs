@@ -33,7 +33,7 @@ impl QueuePair {
         let nic = &cx.fabric.settings.nic;
         let may_never_fit = || {
             nic.receive_buffer < cx.fabric.largest_frame()
-                && nic.receive_rate(self.attrs.dst).is_some()
+                && cx.fabric.least_receive_rate(self.attrs.dst).is_some()
                 && !cx.is_lossless(self.attrs.priority)
         };
         self.has_work_requests && !self.attrs.is_urgent && !may_never_fit()

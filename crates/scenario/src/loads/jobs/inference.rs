@@ -158,6 +158,7 @@ impl Inference {
             Ok(Reads {
                 reads,
                 clients: decode.len(),
+                are_clients_servers: false,
                 fan_in,
                 bytes: whole(bytes / f64::from(fan_in)),
             })
