@@ -158,6 +158,9 @@ pub struct Attempt {
     pub worker: String,
     /// When it began.
     pub started: Timestamp,
+    /// The attempt that had the run then, if this one began as its heir.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub heir_of: Option<AttemptId>,
     /// Absent while it is under way.
     pub ending: Option<Ending>,
 }
@@ -173,7 +176,8 @@ pub struct Ending {
     pub cause: Cause,
     /// Why it is incomplete.
     pub reason: Option<String>,
-    /// Whether an older attempt was still under way, as when an heir had yet to get its run.
+    /// Whether an older attempt was still under way, as when an heir had yet to get its run. It is also set for
+    /// an heir that was lost after that attempt, and before it stored a checkpoint: one outage may have taken both.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_backup: bool,
 }
@@ -353,7 +357,8 @@ impl RunRecord {
     }
 
     pub(crate) fn begin(&mut self, id: AttemptId, worker: &str, started: Timestamp) {
-        self.attempts.push(Attempt { id, worker: worker.to_owned(), started, ending: None });
+        let (worker, heir_of) = (worker.to_owned(), self.open_attempts().first().copied());
+        self.attempts.push(Attempt { id, worker, started, heir_of, ending: None });
         self.state = State::Running;
         let is_spare = |&at: &usize| {
             self.attempts[at].cause().is_some_and(|cause| !cause.is_success())
@@ -455,9 +460,18 @@ impl RunRecord {
         self.wanted_by.clear();
     }
 
+    /// Whether `id` is the only open attempt, and is the heir of one whose loss counts against the run.
+    fn follows_a_counted_loss(&self, id: AttemptId) -> bool {
+        let counted = &self.attempts[self.attempts_forgiven..];
+        let find = |id| counted.iter().find(|it| it.id == id);
+        let giver = find(id).and_then(|it| find(it.heir_of?));
+        self.open_attempts() == [id] && giver.is_some_and(|it| it.fault() == Some(Cause::Lost))
+    }
+
     /// Whether the attempt was open.
     fn end(&mut self, id: AttemptId, status: Status, cause: Cause, reason: Option<&str>) -> bool {
-        let was_backup = self.open_attempts().first() != Some(&id);
+        let was_backup = self.open_attempts().first() != Some(&id)
+            || cause == Cause::Lost && self.follows_a_counted_loss(id);
         let open = self.attempts.iter_mut().find(|it| it.id == id && it.ending.is_none());
         let ending = Ending {
             at: Timestamp::now(),

@@ -142,6 +142,31 @@ fn two_outages_in_the_middle_of_moves_leave_a_run_queued() {
 }
 
 #[test]
+fn an_outage_in_the_middle_of_a_move_is_one_loss_whichever_lease_ends_first() {
+    for order in [[0, 1], [1, 0]] {
+        let mut record = queued();
+        let states = [(); 6].map(|()| {
+            let attempts = [begin(&mut record), begin(&mut record)];
+            order.into_iter().for_each(|at| record.interrupt(attempts[at], Cause::Lost, "it went"));
+            record.state
+        });
+        assert_eq!(states[4..], [State::Queued, State::Failed]);
+    }
+}
+
+#[test]
+fn the_loss_of_an_heir_counts_once_it_has_stored_a_checkpoint() {
+    let mut record = queued();
+    let (giver, heir) = (begin(&mut record), begin(&mut record));
+    record.interrupt(giver, Cause::Lost, "it went");
+    record.forgive_attempts_before(heir);
+    record.interrupt(heir, Cause::Lost, "it went");
+
+    let states = [Cause::Lost; 5].map(|cause| end_an_attempt(&mut record, cause));
+    assert_eq!(states[3..], [State::Queued, State::Failed]);
+}
+
+#[test]
 fn a_run_lists_a_bounded_number_of_attempts_and_forgets_none_that_count() {
     let mut record = queued();
     (0..3).for_each(|_| _ = end_an_attempt(&mut record, Cause::Crashed));
