@@ -1,5 +1,6 @@
 //! The names of runs, sweeps and stored files.
 
+use std::cmp::Ordering;
 use std::fs::File;
 use std::path::Path;
 use std::str::FromStr;
@@ -8,9 +9,7 @@ use std::{fmt, io};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 /// A BLAKE3 hash, written in hex. Whatever parses as one is safe in a path and in a ledger key.
-#[derive(
-    Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, SerializeDisplay, DeserializeFromStr,
-)]
+#[derive(Clone, Copy, PartialEq, Eq, SerializeDisplay, DeserializeFromStr)]
 pub struct Hash([u8; blake3::OUT_LEN]);
 
 impl Hash {
@@ -34,9 +33,33 @@ impl Hash {
         self.to_string().starts_with(start)
     }
 
+    /// Its first bytes, which nearly always tell two hashes apart.
+    fn head(&self) -> u64 {
+        u64::from_be_bytes(*self.0.first_chunk().expect("a hash is longer"))
+    }
+
     /// Enough of it to name one thing among millions. Commands accept any unambiguous start.
     pub fn short(&self) -> String {
         self.to_string()[..12].to_owned()
+    }
+}
+
+/// The order of the bytes. A server compares hashes millions of times to index a large sweep.
+impl Ord for Hash {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.head().cmp(&other.head()).then_with(|| self.0.cmp(&other.0))
+    }
+}
+
+impl PartialOrd for Hash {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl std::hash::Hash for Hash {
+    fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+        hasher.write_u64(self.head());
     }
 }
 

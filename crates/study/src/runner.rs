@@ -1,9 +1,13 @@
 //! What sweeps and searches ask of a machine or a cluster.
 
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::outcome::Outcome;
 use crate::{BatchControl, Error, Job, Key};
+
+/// The keys of this many jobs take long enough to be worth several threads.
+const MANY_JOBS: usize = 10_000;
 
 /// Somewhere that runs jobs and remembers their results.
 pub trait Runner {
@@ -66,8 +70,8 @@ pub struct JobEntry {
 impl Batch {
     /// Leaves out the scenarios and their files.
     pub fn manifest(&self) -> BatchManifest {
-        let jobs = self.jobs.iter().map(|(job, values)| JobEntry {
-            key: job.key(),
+        let jobs = self.jobs.iter().zip(self.keys()).map(|((job, values), key)| JobEntry {
+            key,
             label: job.label.clone(),
             seed: job.seed,
             values: values.clone(),
@@ -88,14 +92,21 @@ impl Batch {
 
     /// The same for the same name, jobs, build and way of choosing seeds.
     pub fn id(&self) -> Key {
-        let keys = self.jobs.iter().map(|(job, _)| job.key());
-        id_of(&self.name, keys, self.has_auto_seeds)
+        id_of(&self.name, self.keys().into_iter(), self.has_auto_seeds)
     }
 
     /// Its id on a cluster that is asked for the figures alone. That request ends at another time than
     /// one for the tables, so the two are separate sweeps that share their runs.
     pub fn id_without_tables(&self) -> Key {
         without_tables(self.id())
+    }
+
+    fn keys(&self) -> Vec<Key> {
+        let key = |(job, _): &(Job, _)| job.key();
+        if self.jobs.len() < MANY_JOBS {
+            return self.jobs.iter().map(key).collect();
+        }
+        self.jobs.par_iter().map(key).collect()
     }
 }
 

@@ -388,6 +388,7 @@ impl Catalog {
             for (index, run) in part.part().into_iter().flat_map(|it| &it.runs).enumerate() {
                 let places = self.places.entry(run.key).or_default();
                 if places.iter().all(|place| place.sweep != sweep) {
+                    places.reserve_exact(1);
                     places.push(Place { sweep, position: runs.len(), part: part.clone(), index });
                     let submitted = |it| Some(self.sweeps.get(&it)?.submission()?.sweep.submitted);
                     places.sort_by_key(|place| (submitted(place.sweep), place.sweep));
