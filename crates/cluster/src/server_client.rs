@@ -36,6 +36,12 @@ pub(crate) struct ServerClient {
     last_answer: Arc<Mutex<Instant>>,
 }
 
+impl PartialEq for ServerClient {
+    fn eq(&self, other: &Self) -> bool {
+        self.url == other.url
+    }
+}
+
 impl ServerClient {
     /// One for each server, in order.
     pub fn to_each(cluster: &ClusterFile) -> Result<Vec<Self>> {

@@ -8,7 +8,7 @@ use fabric_records::SoFar;
 use fabric_verdict::advice::Advice;
 use serde::{Deserialize, Serialize};
 
-use crate::Outcome;
+use crate::{JobEntry, Outcome};
 
 /// How a caller follows a batch and stops waiting for it.
 pub struct BatchControl<'a> {
@@ -26,11 +26,11 @@ pub struct BatchControl<'a> {
 pub struct Progress<'a> {
     /// How many of the runs are in each state.
     pub counts: RunCounts,
-    /// The share of the batch that is behind it, from 0 to 1. Every run weighs the same. A run on
-    /// this machine counts by the share of its work that it has done, and a run on a cluster
+    /// The share of the batch that is behind it, from 0 to 1. Every run weighs the same, and
+    /// counts by the share of its work that it has done. A run of a sweep or a search on a cluster
     /// counts only once it has ended.
     pub fraction: f64,
-    /// The run whose change this report is about. A cluster reports only the counts.
+    /// The run whose change this report is about. A sweep or a search on a cluster reports only the counts.
     pub run: Option<RunProgress<'a>>,
     /// If the batch is a step of a search, which runs it has and what they are for, as in "Runs 3 to
     /// 7: confirming on 5 new seeds".
@@ -51,7 +51,7 @@ pub struct SearchProgress<'a> {
     pub runs_left: f64,
 }
 
-/// How far one run on this machine has come.
+/// How far one run has come.
 #[derive(Debug, Clone, Copy)]
 #[non_exhaustive]
 pub struct RunProgress<'a> {
@@ -65,7 +65,7 @@ pub struct RunProgress<'a> {
     pub stage: RunStage,
     /// What it has done so far, if this report brings new figures. Those come about twice a second.
     pub so_far: Option<&'a SoFar>,
-    /// Its folder, if it is a run of a comparison.
+    /// Its folder, if it is a run of a comparison on this machine.
     pub dir: Option<&'a Path>,
     /// How many runs of the batch have this scheme.
     pub runs_of_scheme: usize,
@@ -122,7 +122,27 @@ impl std::fmt::Display for RunCounts {
     }
 }
 
-impl Progress<'_> {
+impl<'a> RunProgress<'a> {
+    /// For a `job` that another machine does.
+    #[doc(hidden)]
+    pub fn elsewhere(
+        id: usize,
+        job: &'a JobEntry,
+        runs_of_scheme: usize,
+        stage: RunStage,
+        so_far: Option<&'a SoFar>,
+    ) -> Self {
+        Self { id, scheme: &job.label, seed: job.seed, stage, so_far, dir: None, runs_of_scheme }
+    }
+}
+
+impl<'a> Progress<'a> {
+    /// A report about one `run`.
+    #[doc(hidden)]
+    pub fn about(run: RunProgress<'a>, counts: RunCounts, partial_runs: f64) -> Self {
+        Self { run: Some(run), ..Self::new(counts, partial_runs) }
+    }
+
     /// `partial_runs` is the sum of the shares that the runs without a result have sent.
     pub(crate) fn new(counts: RunCounts, partial_runs: f64) -> Self {
         let behind = (counts.done + counts.failed) as f64 + partial_runs;

@@ -18,7 +18,7 @@ pub use workers::*;
 
 /// The version of the requests, answers and records. Raise it when one side would misread the other.
 /// Commit 578639dc and earlier ones give none.
-pub const PROTOCOL: u32 = 9;
+pub const PROTOCOL: u32 = 10;
 
 /// The largest JSON request.
 pub const MAX_REQUEST_BYTES: usize = 8 << 20;
@@ -144,7 +144,7 @@ calls! {
     "musters/close" CloseRendezvous => (), Duration::from_secs(1);
     "checkpoints/put" PutBlob => (), Duration::from_secs(120);
     "checkpoints/get" GetBlob => Blob, Duration::from_secs(120);
-    "checkpoints/publish" PublishCheckpoints => Vec<crate::Hash>, SHORT_DEADLINE;
+    "checkpoints/publish" PublishCheckpoints => Option<Vec<crate::Hash>>, SHORT_DEADLINE;
     "checkpoints/list" ListCheckpoints => Vec<crate::Hash>, SHORT_DEADLINE;
     "peer/hold" StoreCopies => CopyLocation, LONG_DEADLINE;
     "peer/find" FindFiles => Vec<crate::Hash>, SHORT_DEADLINE;

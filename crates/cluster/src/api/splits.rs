@@ -18,7 +18,7 @@ pub const MAX_FOLLOWERS: usize = 63;
 /// How a job is to be run. These options change no result, so they are not part of the job's key.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobOptions {
-    /// How many workers should join the leader. With 0, the run is not split.
+    /// How many workers should join the leader. With 0, the run is not split. Stored jobs have the name `guests`.
     #[serde(rename = "guests")]
     pub followers: usize,
     /// The wall time between checkpoints, whatever they cost.
@@ -38,7 +38,6 @@ pub enum Role {
     /// The run is moving to this worker, which becomes its successor when the present one has handed it on.
     Heir,
     /// The worker simulates some of the nodes of a split run that another worker leads.
-    #[serde(rename = "Guest")]
     Follower(Invitation),
     /// The worker simulates some of the windows of a sampled run that another worker leads.
     Helper(Invitation),
@@ -80,7 +79,6 @@ pub struct Rendezvous {
     /// The leader's attempt.
     pub attempt: AttemptId,
     /// How many followers it wants.
-    #[serde(rename = "guests")]
     pub followers: usize,
     /// Absent until the leader is listening.
     pub invitation: Option<Invitation>,
@@ -116,7 +114,6 @@ pub struct PutBlob {
     /// The run.
     pub run: Hash,
     /// The blob.
-    #[serde(rename = "piece")]
     pub blob: Blob,
 }
 
@@ -126,12 +123,11 @@ pub struct GetBlob {
     /// The run.
     pub run: Hash,
     /// The blob's hash.
-    #[serde(rename = "piece")]
     pub blob: Hash,
 }
 
 /// Replace this server's list of a run's checkpoints. If the answer names blobs that the server
-/// lacks, nothing has changed.
+/// lacks, nothing has changed. If it is `null`, the server is busy with other runs' checkpoints.
 #[derive(Serialize, Deserialize)]
 pub struct PublishCheckpoints {
     /// Whose they are.
@@ -140,6 +136,9 @@ pub struct PublishCheckpoints {
     pub checkpoints: Vec<Hash>,
     /// All of their blobs.
     pub needed: Vec<Hash>,
+    /// For how long the run has gone on since a server last got a checkpoint of it, unless it has stopped.
+    #[serde(default)]
+    pub unsaved: Option<Duration>,
 }
 
 /// Read this server's list of a run's checkpoints.

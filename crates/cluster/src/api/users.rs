@@ -207,6 +207,9 @@ pub struct SweepUpdate {
     pub status: SweepStatus,
     /// What may be holding it up.
     pub warnings: Vec<String>,
+    /// What its runs that are under way have done so far, unless those are over 64. A run's figures are empty at first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub under_way: Vec<(Hash, fabric_records::SoFar)>,
 }
 
 /// A sweep, and what is left of it.

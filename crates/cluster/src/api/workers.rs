@@ -58,6 +58,9 @@ pub struct RunPace {
     pub move_seconds: f64,
     /// Whether its process has stopped computing, as on a disk that hangs.
     pub is_stalled: bool,
+    /// Whether it has no checkpoints, and so would do its work again if it moved.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub would_restart: bool,
 }
 
 /// etcd holds each worker's figures so far, so their JSON may be only this long.
@@ -111,6 +114,9 @@ pub struct AwaitHeirs {
     pub worker: WorkerId,
     /// The attempts that it is handing on already.
     pub except: Vec<AttemptId>,
+    /// Those that it cannot hand on, since no server takes their checkpoints. Their heirs are released.
+    #[serde(default)]
+    pub kept: Vec<AttemptId>,
 }
 
 /// Wait a few seconds for the attempt before an [heir](Role::Heir) to end. The answer is whether it has.

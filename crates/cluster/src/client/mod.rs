@@ -3,6 +3,7 @@
 mod backoff;
 mod deletion;
 mod remote;
+mod reporter;
 mod results;
 mod servers;
 mod submission;

@@ -5,10 +5,11 @@ use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use fabric_study::{Batch, BatchControl, BatchManifest, JobEntry, Key, Outcome, RunCounts, Runner};
+use fabric_study::{Batch, BatchControl, BatchManifest, JobEntry, Key, Outcome, Runner};
 use tokio::time::sleep;
 
 use super::Client;
+use super::reporter::Reporter;
 use super::servers::KnownServers;
 use super::submission::Submission;
 use crate::api::{Call, CancelSweep, Follow, MAX_RUNS, ReadRuns, Sweep};
@@ -223,7 +224,7 @@ impl Client {
         watch: &BatchControl<'_>,
     ) -> Result<Vec<Outcome>> {
         let (retrying, mut ended) = (self.with_retry_timeout(Duration::MAX), HashMap::new());
-        let own_runs = HashSet::<Hash>::from_iter(outline.jobs.iter().map(|job| job.key.into()));
+        let mut reporter = Reporter::new(outline, reused, self.is_interactive, watch);
         let follow = async {
             let (mut since, mut pending, mut said) = (0, HashSet::new(), Vec::new());
             loop {
@@ -236,26 +237,27 @@ impl Client {
                     since = 0;
                     continue;
                 }
-                if update.changed.iter().any(|(run, _)| !own_runs.contains(run)) {
+                if update.changed.iter().any(|(run, _)| !reporter.has(*run)) {
                     return Err(Kind::OtherBuild.because("its runs have other ids"));
                 }
+                reporter.note_running(update.status.running);
                 let (waiting, mut settled): (Vec<_>, Vec<_>) =
                     update.changed.into_iter().partition(|(_, state)| state.is_pending());
                 for (run, _) in waiting {
                     pending.insert(run);
                     ended.remove(&run);
+                    reporter.note(run, &Outcome::Pending);
                 }
                 settled.retain(|(run, _)| !matches!(ended.get(run), Some(Outcome::Done(_))));
                 let runs: Vec<_> = settled.iter().map(|&(run, _)| run).collect();
                 let records = retrying.read_records(&runs, true).await?;
                 for ((run, state), record) in settled.into_iter().zip(records) {
                     pending.remove(&run);
-                    ended.insert(run, outcome(state, record));
+                    let outcome = outcome(state, record);
+                    reporter.note(run, &outcome);
+                    ended.insert(run, outcome);
                 }
-                let running = update.status.running;
-                (watch.on_progress)(
-                    &RunCounts { reused, running, ..tally(outline, &ended) }.into(),
-                );
+                reporter.report(update.under_way);
                 if pending.is_empty() {
                     return Ok(());
                 }
@@ -265,10 +267,12 @@ impl Client {
                 sleep(rest).await;
             }
         };
-        tokio::select! {
+        let followed = tokio::select! {
             followed = follow => followed.map_err(|error| while_waiting_for(sweep, error)),
             () = stopped(watch) => Ok::<_, crate::Error>(()),
-        }?;
+        };
+        reporter.finish();
+        followed?;
         let mut results = ended.values().filter_map(Outcome::measured);
         if results.any(|measured| !measured.summary.saved) {
             tracing::warn!("not saved: all of this cluster's servers are on one machine");
@@ -306,18 +310,6 @@ fn outcome(state: State, record: Option<RunRecord>) -> Outcome {
         Some(record) => Outcome::Failed(record.reason.unwrap_or("it is being tried again".into())),
         None => Outcome::Failed("it has been deleted".into()),
     }
-}
-
-fn tally(outline: &BatchManifest, ended: &HashMap<Hash, Outcome>) -> RunCounts {
-    let mut progress = RunCounts { total: outline.jobs.len(), ..RunCounts::default() };
-    for entry in &outline.jobs {
-        match ended.get(&entry.key.into()) {
-            Some(Outcome::Done(_)) => progress.done += 1,
-            Some(Outcome::Failed(_)) => progress.failed += 1,
-            _ => {}
-        }
-    }
-    progress
 }
 
 async fn stopped(watch: &BatchControl<'_>) {

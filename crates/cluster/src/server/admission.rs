@@ -47,6 +47,11 @@ impl Admission {
         limit.acquire_many(self.shrinkage.load(Relaxed)).await.expect("it is never closed")
     }
 
+    /// Whether the ledger has lately been slow.
+    pub fn is_strained(&self) -> bool {
+        self.shrinkage.load(Relaxed) > 1
+    }
+
     /// Adapts the limits to the time that the server's last heartbeat `took`, which is `None` if it failed.
     pub fn adapt(&self, took: Option<Duration>) {
         let before = self.shrinkage.load(Relaxed);

@@ -5,11 +5,11 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use fabric_engine::{CheckpointFolder, CheckpointStore};
 
-use super::Server;
+use super::{Server, lock};
 use crate::Hash;
 use crate::api::{Blob, GetBlob, ListCheckpoints, PublishCheckpoints, PutBlob};
 use crate::error::{Kind, Result};
@@ -20,14 +20,18 @@ const CLEAR_EVERY: Duration = Duration::from_secs(2);
 impl Server {
     pub(super) async fn put_blob(self: Arc<Self>, put: PutBlob) -> Result<()> {
         let PutBlob { run, blob: Blob(bytes) } = put;
-        if !self.mirror().queue.has(run) {
-            return Err(Kind::Gone.because("the run is not pending"));
-        }
-        if self.store.room_bytes()? < bytes.len() as u64 {
-            return Err(Kind::DiskFull.because("there is no room for a checkpoint"));
-        }
-        let folder = self.checkpoints_of(run);
-        run_blocking(move || folder.put(blake3::hash(&bytes), &bytes).map_err(local)).await
+        lock(&self.uploads).note_blob(run, Instant::now());
+        let stored = async {
+            if !self.mirror().queue.has(run) {
+                return Err(Kind::Gone.because("the run is not pending"));
+            }
+            if self.store.room_bytes()? < bytes.len() as u64 {
+                return Err(Kind::DiskFull.because("there is no room for a checkpoint"));
+            }
+            let folder = self.checkpoints_of(run);
+            run_blocking(move || folder.put(blake3::hash(&bytes), &bytes).map_err(local)).await
+        };
+        stored.await.inspect_err(|_| lock(&self.uploads).end(run))
     }
 
     pub(super) async fn get_blob(self: Arc<Self>, get: GetBlob) -> Result<Blob> {
@@ -38,7 +42,23 @@ impl Server {
 
     pub(super) async fn publish_checkpoints(
         self: Arc<Self>,
-        PublishCheckpoints { attempt, checkpoints, needed }: PublishCheckpoints,
+        publish: PublishCheckpoints,
+    ) -> Result<Option<Vec<Hash>>> {
+        let (run, is_strained) = (publish.attempt.run, self.admission.is_strained());
+        if !lock(&self.uploads).admit(run, publish.unsaved, is_strained, Instant::now()) {
+            return Ok(None);
+        }
+        let lacking = self.publish_if_whole(publish).await;
+        if lacking.as_ref().ok().is_none_or(Vec::is_empty) {
+            lock(&self.uploads).end(run);
+        }
+        lacking.map(Some)
+    }
+
+    /// Returns the blobs that this server lacks.
+    async fn publish_if_whole(
+        &self,
+        PublishCheckpoints { attempt, checkpoints, needed, .. }: PublishCheckpoints,
     ) -> Result<Vec<Hash>> {
         self.check_may_checkpoint(attempt).await?;
         let folder = self.checkpoints_of(attempt.run);

@@ -18,12 +18,27 @@ impl Server {
         let deadline = Instant::now() + LONG_POLL;
         loop {
             let mut asked = Vec::from_iter(self.mirror().queue.attempts_with_heirs(wait.worker));
-            asked.retain(|id| !wait.except.contains(id));
+            for &kept in asked.iter().filter(|id| wait.kept.contains(id)) {
+                self.release_heir_of(kept).await?;
+            }
+            asked.retain(|id| !wait.except.contains(id) && !wait.kept.contains(id));
             if !asked.is_empty() || Instant::now() >= deadline {
                 return Ok(asked);
             }
             sleep(2 * POLL_INTERVAL).await;
         }
+    }
+
+    /// A run that is stalled has nothing to lose by a move, so it keeps its heir.
+    async fn release_heir_of(&self, kept: AttemptId) -> Result<()> {
+        let heir = {
+            let mirror = self.mirror();
+            let heir = mirror.queue.pending(kept.run).and_then(|it| it.open.get(1).copied());
+            heir.filter(|_| !mirror.is_stalled(kept.run))
+        };
+        let Some(heir) = heir else { return Ok(()) };
+        let reason = "the run stays where it is, since no server takes its checkpoint";
+        self.end_attempt(heir, Cause::Released, reason).await
     }
 
     pub(super) async fn inherit(self: Arc<Self>, Inherit { attempt }: Inherit) -> Result<bool> {

@@ -62,7 +62,7 @@ impl Mirror {
         } else {
             let open_attempt_count = self.queue.pending(run)?.open.len();
             self.queue.reserve(run);
-            let threads = self.cores_for_each_run(sweep, is_interactive);
+            let threads = self.cores_for_each_run(self.cores(), sweep, is_interactive);
             (Work::Attempt { run, open_attempt_count }, threads)
         };
         let mut borrowed = 0;
@@ -164,8 +164,17 @@ impl Mirror {
 
     /// A run's share of the cluster's cores.
     pub fn cores_for(&self, run: Hash) -> usize {
+        self.share_of(self.cores(), run)
+    }
+
+    /// A run's share of so many `cores`.
+    pub fn share_of(&self, cores: usize, run: Hash) -> usize {
         let turn = self.queue.turn_of(run, Duration::ZERO);
-        turn.map_or(1, |turn| self.cores_for_each_run(turn.sweep, turn.is_interactive))
+        turn.map_or(1, |turn| self.cores_for_each_run(cores, turn.sweep, turn.is_interactive))
+    }
+
+    pub fn cores(&self) -> usize {
+        self.workers.values().map(|worker| worker.threads).sum()
     }
 
     fn offered(&self) -> impl Iterator<Item = Turn<'_>> {
@@ -192,8 +201,7 @@ impl Mirror {
     }
 
     /// An interactive run shares the cores only with the rest of its sweep, and with other owners.
-    fn cores_for_each_run(&self, sweep: Hash, is_interactive: bool) -> usize {
-        let cores: usize = self.workers.values().map(|worker| worker.threads).sum();
+    fn cores_for_each_run(&self, cores: usize, sweep: Hash, is_interactive: bool) -> usize {
         let (cores, (queued, running)) = match is_interactive {
             true => (cores / self.queue.owners().len().max(1), self.queue.counts_of(sweep)),
             false => (cores, self.queue.counts()),

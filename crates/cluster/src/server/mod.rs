@@ -39,6 +39,7 @@ mod status;
 mod store_health;
 mod sweeps;
 mod upgrade;
+mod uploads;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -97,6 +98,7 @@ pub(crate) struct Server {
     jobs: Mutex<jobs::JobCache>,
     /// Holds the checkpoints of pending runs.
     pending_dir: PathBuf,
+    uploads: Mutex<uploads::Uploads>,
     mirror: Mutex<Mirror>,
     mirror_changed: Notify,
     lines: claims::Lines,
@@ -252,6 +254,7 @@ impl Server {
             ledger: watch::Sender::new(None),
             jobs: Mutex::default(),
             pending_dir,
+            uploads: Mutex::default(),
             mirror: Mutex::default(),
             mirror_changed: Notify::new(),
             lines: claims::Lines::default(),

@@ -3,6 +3,7 @@
 //! Runs that can be interrupted end soonest if those with the most work left have the fastest cores. That
 //! would take endless moves. So a run moves only if it would hold up its sweep, and gains more than the move costs.
 
+use std::cell::LazyCell;
 use std::collections::HashMap;
 use std::time::Duration;
 
@@ -25,6 +26,8 @@ const SWAP_BELOW: f64 = 0.75;
 const LATE_ABOVE: f64 = 0.85;
 /// With more runs than this pending, their order makes little difference to a sweep's end.
 const MAX_RUNS_TO_ORDER: usize = 64;
+/// Checkpoints go through the servers, so more moves than this would only slow each other down.
+const MOVES_AT_ONCE: usize = 12;
 /// An heir waits this long for its run, and as long as this many moves should take.
 const PATIENCE: Duration = Duration::from_secs(10);
 const MOVES_OF_PATIENCE: f64 = 5.0;
@@ -41,7 +44,7 @@ struct Load {
     move_seconds: f64,
     /// The work that it does in a second, which is 0 while it waits.
     rate: f64,
-    /// Whether it waits, or has one attempt that has been measured.
+    /// Whether it waits, or has one attempt that has been measured and has checkpoints.
     can_move: bool,
 }
 
@@ -60,7 +63,7 @@ impl Paces {
     }
 
     pub fn work_done(&self, run: Hash) -> f64 {
-        self.0.get(&run).map_or(0.0, |it| it.work_done)
+        self.0.get(&run).filter(|it| !it.would_restart).map_or(0.0, |it| it.work_done)
     }
 
     pub fn runs_with_several_threads(&self) -> impl Iterator<Item = Hash> {
@@ -83,8 +86,11 @@ impl Mirror {
         let Some(waited) = self.queue.age_of(heir) else { return false };
         let pace = self.present_pace(heir.run);
         let moves = pace.map_or(0.0, |it| MOVES_OF_PATIENCE * it.move_seconds);
-        pace.is_some_and(|it| it.is_stalled)
-            || waited.as_secs_f64() > PATIENCE.as_secs_f64() + moves
+        self.is_stalled(heir.run) || waited.as_secs_f64() > PATIENCE.as_secs_f64() + moves
+    }
+
+    pub fn is_stalled(&self, run: Hash) -> bool {
+        self.present_pace(run).is_some_and(|it| it.is_stalled)
     }
 
     /// Changes a `turn` to the waiting run of its sweep that has the most work left. Runs of unknown cost go first.
@@ -111,7 +117,10 @@ impl Mirror {
         waiting: Option<Hash>,
         may_come: impl Fn(&Turn<'_>) -> bool,
     ) -> Option<Turn<'_>> {
-        let paces = self.paces.0.values().filter(|it| it.attempt.worker != worker);
+        let may_begin = self.queue.moves() < MOVES_AT_ONCE;
+        let paces = self.paces.0.values();
+        let paces = paces.filter(|it| it.attempt.worker != worker && (may_begin || it.is_stalled));
+        let cores = LazyCell::new(|| self.cores());
         let candidates = paces.filter(|it| self.queue.is_settled(it.attempt)).filter_map(|pace| {
             let load = self.load_of(pace.attempt.run);
             // A sampled run's leader rightly waits for its helpers.
@@ -121,14 +130,16 @@ impl Mirror {
                 let most =
                     free.min(if waiting.is_some() { pace.threads } else { pace.useful_threads });
                 let work = load.work_left?;
+                let work_there = work + if pace.would_restart { pace.work_done } else { 0.0 };
                 let pays = |threads| {
                     let there = rate(speed, threads);
                     there > NOTICEABLY_FASTER * load.rate
-                        && work / load.rate - work / there > least_gain(load.move_seconds)
+                        && work / load.rate - work_there / there > least_gain(load.move_seconds)
                 };
                 // The first test is the cheaper one.
-                let pays =
-                    load.rate > 0.0 && pays(most) && pays(most.min(self.cores_for(load.run)));
+                let pays = load.rate > 0.0
+                    && pays(most)
+                    && (most == 1 || pays(most.min(self.share_of(*cores, load.run))));
                 pays.then_some(work / load.rate)?
             };
             let turn = self.queue.turn_of(load.run, Duration::ZERO).filter(&may_come)?;
@@ -207,8 +218,8 @@ impl Mirror {
         let (pace, attempt) = (self.paces.0.get(&run), self.queue.first_attempt(run));
         let speed =
             attempt.and_then(|id| self.workers.get(&id.worker)).map_or(0.0, |it| it.pace.speed);
-        let is_measured =
-            |id| speed > 0.0 && self.queue.is_settled(id) && self.present_pace(run).is_some();
+        let has_checkpoints = self.present_pace(run).is_some_and(|it| !it.would_restart);
+        let is_measured = |id| speed > 0.0 && self.queue.is_settled(id) && has_checkpoints;
         Load {
             run,
             work_left: pace.and_then(|it| it.work_left),
@@ -232,4 +243,61 @@ fn rate(speed: f64, threads: usize) -> f64 {
 
 fn least_gain(move_seconds: f64) -> f64 {
     2.0 * move_seconds + MIN_GAIN_SECONDS
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::WorkerStatus;
+    use crate::server::queue::PendingRun;
+
+    /// Gives a worker of speed 1 a run that has so much work behind it, and 100 left.
+    fn begin(mirror: &mut Mirror, number: i64, work_done: f64, would_restart: bool) {
+        let (worker, run) = (WorkerId(number), Hash::of(&number.to_le_bytes()));
+        let attempt = AttemptId { worker, claim: 0, run };
+        let pending = PendingRun { open: vec![attempt], ..PendingRun::of("ann", false) };
+        mirror.queue.set(run, Some(pending));
+        let runs = vec![RunPace {
+            attempt,
+            threads: 1,
+            useful_threads: 1,
+            work_done,
+            work_left: Some(100.0),
+            move_seconds: 1.0,
+            is_stalled: false,
+            would_restart,
+        }];
+        let pace = WorkerPace { speed: 1.0, runs };
+        mirror.note_worker(worker, WorkerStatus { threads: 1, pace, ..WorkerStatus::default() });
+    }
+
+    fn run_for_a_fast_worker(mirror: &Mirror) -> Option<Hash> {
+        mirror.run_to_move(WorkerId(-1), 2.0, 1, None, |_| true).map(|it| it.run)
+    }
+
+    #[test]
+    fn a_run_without_checkpoints_moves_only_if_it_ends_sooner_although_it_begins_again() {
+        let moves = [(20.0, true), (120.0, true), (120.0, false)].map(|(done, would_restart)| {
+            let mut mirror = Mirror::default();
+            begin(&mut mirror, 0, done, would_restart);
+            run_for_a_fast_worker(&mirror).map(|run| mirror.paces.work_done(run))
+        });
+        assert_eq!(moves, [Some(0.0), None, Some(120.0)]);
+    }
+
+    #[test]
+    fn at_the_end_of_a_large_sweep_only_a_few_runs_move_at_once() {
+        let mut mirror = Mirror::default();
+        (0..500).for_each(|number| begin(&mut mirror, number, 20.0, false));
+        let mut heirs = Vec::new();
+        while let Some(run) = run_for_a_fast_worker(&mirror) {
+            let mut pending = mirror.queue.pending(run).unwrap().clone();
+            pending.open.push(*heirs.push_mut(AttemptId { worker: WorkerId(-1), claim: 0, run }));
+            mirror.queue.set(run, Some(pending));
+        }
+        assert_eq!(heirs.len(), MOVES_AT_ONCE);
+
+        mirror.queue.set(heirs[0].run, None);
+        assert!(run_for_a_fast_worker(&mirror).is_some());
+    }
 }

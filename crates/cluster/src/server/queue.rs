@@ -29,6 +29,8 @@ pub(super) struct Queue {
     /// Runs that this server is handing out.
     reserved: HashMap<Hash, Instant>,
     waiting: usize,
+    /// How many runs have an heir.
+    moves: usize,
     turns: u64,
     /// The core-seconds that each owner has had lately.
     usage: BTreeMap<String, f64>,
@@ -118,6 +120,7 @@ impl Queue {
             self.open.remove(id);
             self.last_ended = Some(Instant::now());
         }
+        self.moves = self.moves + usize::from(after.len() > 1) - usize::from(before.len() > 1);
         after.iter().for_each(|&id| _ = self.open.entry(id).or_insert_with(Instant::now));
         self.replace(
             run,
@@ -286,6 +289,11 @@ impl Queue {
         self.attempts_of(worker).filter(has_heir)
     }
 
+    /// How many runs have an heir.
+    pub fn moves(&self) -> usize {
+        self.moves
+    }
+
     pub fn is_waiting(&self, run: Hash) -> bool {
         self.entries.get(&run).is_some_and(|it| !it.is_taken)
     }
@@ -310,6 +318,10 @@ impl Queue {
         self.sweep_queues.get(&sweep).map_or_else(Default::default, |queue| {
             [queue.waiting.iter().map(|it| it.1).collect(), queue.running.iter().copied().collect()]
         })
+    }
+
+    pub fn running_of(&self, sweep: Hash) -> impl Iterator<Item = Hash> {
+        self.sweep_queues.get(&sweep).into_iter().flat_map(|queue| queue.running.iter().copied())
     }
 
     /// Makes it seem that so much time has `passed`.

@@ -248,6 +248,7 @@ impl World {
                 work_left: (self.now - since >= 1.5).then_some(left),
                 move_seconds: START + 2.0 * STOP,
                 is_stalled: false,
+                would_restart: false,
             })
         };
         worker.status.pace.runs = worker.held.iter().filter_map(pace).collect();

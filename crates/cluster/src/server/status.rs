@@ -90,7 +90,7 @@ impl Server {
         }
         let busy = mirror.queue.owners().into_iter().filter(|&(_, (running, _))| running > 0);
         let owners = Vec::from_iter(busy.map(|(owner, _)| owner)).join(", ");
-        let cores: usize = mirror.workers.values().map(|worker| worker.threads).sum();
+        let cores = mirror.cores();
         (!owners.is_empty()).then(|| {
             format!("waiting for a worker: runs of {owners} hold the cores ({cores} in all) or the memory")
         })

@@ -7,6 +7,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use fabric_records::SoFar;
+
 use super::Server;
 use super::limits::{check_limit, check_name};
 use super::runs::only;
@@ -16,7 +18,10 @@ use crate::api::{
 };
 use crate::catalog::{AsOf, Body, Origin, Submission};
 use crate::error::{Kind, Result};
-use crate::{Hash, State};
+use crate::{AttemptId, Hash, State};
+
+/// More would fit on no screen.
+const MAX_RUNS_WITH_FIGURES: usize = 64;
 
 impl Server {
     pub(super) async fn open_sweep(
@@ -80,7 +85,20 @@ impl Server {
         let (status, leased) = (self.sweep_status(sweep), self.mirror().servers.clone());
         let mut warnings = self.warnings(&leased, |_| None);
         warnings.extend(self.reason_for_waiting(id));
-        Ok(SweepUpdate { revision, changed, status, warnings })
+        Ok(SweepUpdate { revision, changed, status, warnings, under_way: self.under_way(id) })
+    }
+
+    fn under_way(&self, sweep: Hash) -> Vec<(Hash, SoFar)> {
+        let mirror = self.mirror();
+        if mirror.queue.counts_of(sweep).1 > MAX_RUNS_WITH_FIGURES {
+            return Vec::new();
+        }
+        let attempts = mirror.queue.running_of(sweep).flat_map(|it| mirror.queue.first_attempt(it));
+        let with_figures = |id: AttemptId| {
+            let own = mirror.workers.get(&id.worker)?.so_far.iter().find(|it| it.0 == id);
+            Some((id.run, own.map(|it| it.1.clone()).unwrap_or_default()))
+        };
+        attempts.filter_map(with_figures).collect()
     }
 
     pub(super) async fn list_sweeps(self: Arc<Self>, list: ListSweeps) -> Result<Vec<SweepStatus>> {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
+use fabric_engine::CheckpointFolder;
 use tempfile::TempDir;
 
 use super::Worker;
@@ -132,13 +133,24 @@ impl Worker {
             lacked_memory: false,
             too_few,
         };
+        let mut unsaved = None::<Arc<TempDir>>;
         loop {
             let dir = Arc::new(tempfile::tempdir_in(&self.scratch).at(&self.scratch)?);
+            if let Some(last) = unsaved.take() {
+                CheckpointFolder::of(last.path()).move_to(dir.path()).at(dir.path())?;
+            }
             let json = serde_json::to_vec(&task).expect("a task is plain data");
             let private = fs::File::options().write(true).create_new(true).mode(0o600).clone();
             let file = private.open(dir.path().join(TASK));
             file.and_then(|mut it| it.write_all(&json)).at(dir.path())?;
-            let result = self.supervise(&dir, &mut cores, state).await;
+            let Some(result) = self.supervise(&dir, &mut cores, state).await.transpose() else {
+                tracing::warn!(
+                    "run {} stays, since no server takes its checkpoint",
+                    attempt.run.short()
+                );
+                (unsaved, task.threads) = (Some(dir), cores.count().max(1));
+                continue;
+            };
             let fewer = cores.count().clamp(task.threads, task.max_threads.max(task.threads)) / 2;
             let is_too_large = matches!(result, Err(AttemptFailure(Cause::OutOfMemory, _)));
             let can_shrink = fewer > 0 || !state.is_narrowed.load(Relaxed);

@@ -172,10 +172,11 @@ impl Task {
         let earlier =
             earlier.and_then(|it| bundle::open(it.contents(), &job, &dir.join("earlier")));
         let failed = |error| Report::Failed(cause_of(&error, &job), error.to_string());
-        let run = match earlier.map_or_else(|| self.run(&job, mesh, dir, updates), Ok) {
-            Ok(run) if run.summary.can_resume() => return Ok(Report::HandedOn),
+        let store = ServerCheckpoints::new(self, updates.cluster.subscribe(), dir);
+        let run = match earlier.map_or_else(|| self.run(&job, mesh, dir, &store, updates), Ok) {
+            Ok(run) if run.summary.can_resume() => return Ok(store.hand_on()),
             Ok(run) => run,
-            Err(_) if updates.should_stop.load(Relaxed) => return Ok(Report::HandedOn),
+            Err(_) if updates.should_stop.load(Relaxed) => return Ok(store.hand_on()),
             Err(error) => return Ok(failed(error)),
         };
         let measured = match MeasuredRun::for_reuse(&run) {
@@ -210,6 +211,7 @@ impl Task {
         job: &Job,
         mesh: Option<Mesh>,
         dir: &Path,
+        store: &ServerCheckpoints<'_>,
         updates: &Updates,
     ) -> Result<Run, fabric_study::Error> {
         let (next_share, is_done) = (Mutex::new(Instant::now()), AtomicBool::new(false));
@@ -223,9 +225,11 @@ impl Task {
         let control = RunControl { on_progress: &on_progress, should_stop: &updates.should_stop };
         let follower = &so_far_reporter();
         let (scenario, cluster) = (job.load()?, updates.cluster.subscribe());
-        let store = ServerCheckpoints::new(self, cluster.clone(), dir, &updates.should_stop);
+        if scenario.stops_at_miss() {
+            report(&Report::NoCheckpoints);
+        }
         let interval = self.job.job_options.checkpoint_every;
-        let recovery = Recovery { store: Some(&store), interval, may_resume: false };
+        let recovery = Recovery { store: Some(store), interval, may_resume: false };
         let prepared = PreparedRun::new(&scenario, &job.label, job.seed)?.with(recovery);
         let useful = prepared.useful_threads();
         let threads = if mesh.is_some() { 1 } else { useful.clamp(1, self.threads) };

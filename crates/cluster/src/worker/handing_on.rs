@@ -62,8 +62,15 @@ impl Worker {
             let except = Vec::from_iter(self.attempts().iter().filter_map(|(&id, held)| {
                 (held.state.is_leaving() || !held.state.is_running.load(Relaxed)).then_some(id)
             }));
-            let asked = self.client.call(&AwaitHeirs { worker, except }).await?;
-            for held in asked.iter().filter_map(|id| Some(self.attempts().get(id)?.state.clone())) {
+            let kept = Vec::from_iter(
+                self.attempts()
+                    .iter()
+                    .filter(|it| it.1.state.is_kept.load(Relaxed))
+                    .map(|it| *it.0),
+            );
+            let asked = self.client.call(&AwaitHeirs { worker, except, kept }).await?;
+            let asked = asked.iter().filter_map(|id| Some(self.attempts().get(id)?.state.clone()));
+            for held in asked.filter(|it| !it.is_kept.load(Relaxed)) {
                 held.hand_on("it was handed on to a worker that will end it sooner");
             }
             // An attempt that has just ended here may still be open there.
@@ -74,7 +81,9 @@ impl Worker {
     /// Hands every run on, and waits until their checkpoints and results are on the servers.
     pub(super) async fn hand_all_on(&self) {
         let began = Instant::now();
-        self.drop_attempts_where(|state| !state.has_checkpoints && state.is_running.load(Relaxed));
+        self.drop_attempts_where(|state| {
+            !state.has_checkpoints() && state.is_running.load(Relaxed)
+        });
         self.running().iter().for_each(|(_, it)| it.hand_on("its worker was told to stop"));
         while !self.attempts().is_empty()
             && began.elapsed() < MAX_TIME_TO_STOP
@@ -100,8 +109,8 @@ impl Worker {
         let runs = held.iter().filter(|(_, it)| it.gauge().age() >= SHARE_FOR / 2);
         let runs = runs.map(|(id, it)| {
             let pace = it.gauge().pace(*id, it.threads.load(Relaxed), speed.of_thread());
-            // A run without checkpoints would begin again, so it moves only if it is stalled.
-            RunPace { work_left: pace.work_left.filter(|_| it.has_checkpoints), ..pace }
+            let work_left = pace.work_left.filter(|_| !it.is_kept.load(Relaxed));
+            RunPace { work_left, would_restart: !it.has_checkpoints(), ..pace }
         });
         let pace = WorkerPace { speed: speed.of_thread(), runs: runs.collect() };
         if super::pace::is_news(&self.told_pace(), &pace) {

@@ -15,6 +15,7 @@ mod pulling;
 mod speed;
 mod supervision;
 mod task;
+mod uploader;
 
 use std::collections::BTreeMap;
 use std::fs::{DirBuilder, Permissions};

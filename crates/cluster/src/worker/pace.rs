@@ -19,8 +19,8 @@ pub(super) struct Gauge {
     /// When it began to simulate, and how long it took to get there.
     started: Option<(Instant, Duration)>,
     pub useful_threads: usize,
-    /// How long its last checkpoint took to reach the servers.
-    pub checkpoint_time: Duration,
+    /// About how long its last checkpoint would take to reach another worker.
+    pub transfer_time: Duration,
     share_done: f64,
     work_done: f64,
     /// Its process's CPU time, and when that last grew.
@@ -36,7 +36,7 @@ impl Gauge {
             began,
             started: None,
             useful_threads: 1,
-            checkpoint_time: Duration::ZERO,
+            transfer_time: Duration::ZERO,
             share_done: 0.0,
             work_done,
             cpu: (Duration::ZERO, began),
@@ -78,7 +78,7 @@ impl Gauge {
     pub fn move_seconds(&self, speed: f64, threads: usize) -> f64 {
         let start = self.started.map_or(self.began.elapsed(), |(_, took)| took).as_secs_f64();
         let replay = REPLAY_SHARE * self.work_done / (speed * threads.max(1) as f64);
-        start.max(replay) + 2.0 * self.checkpoint_time.as_secs_f64()
+        start.max(replay) + self.transfer_time.as_secs_f64()
     }
 
     pub fn pace(&self, attempt: AttemptId, threads: usize, speed: f64) -> RunPace {
@@ -92,6 +92,7 @@ impl Gauge {
             work_left: (is_measured && work_left.is_finite()).then_some(work_left),
             move_seconds: self.move_seconds(speed, threads),
             is_stalled: self.cpu.1.elapsed() >= STALLED_AFTER,
+            would_restart: false,
         }
     }
 

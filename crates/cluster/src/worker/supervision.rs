@@ -40,7 +40,9 @@ pub(super) struct AttemptState {
     pub is_narrowed: AtomicBool,
     pub began: Instant,
     /// Whether it can store a checkpoint when it is asked to.
-    pub has_checkpoints: bool,
+    has_checkpoints: AtomicBool,
+    /// Whether it was to be handed on, and goes on here because no server has taken a checkpoint since.
+    pub is_kept: AtomicBool,
     /// Whether it has its run to itself, so that an heir can take that over.
     pub is_whole: bool,
     /// See [`crate::api::Interrupt::partial_gang`].
@@ -82,7 +84,10 @@ impl AttemptState {
             has_windows: AtomicBool::new(false),
             is_narrowed: AtomicBool::new(false),
             began: Instant::now(),
-            has_checkpoints: leads && job.job_options.checkpoint_every != Some(Recovery::NEVER),
+            has_checkpoints: AtomicBool::new(
+                leads && job.job_options.checkpoint_every != Some(Recovery::NEVER),
+            ),
+            is_kept: AtomicBool::new(false),
             is_whole: leads && job.job_options.followers == 0,
             partial_gang: OnceLock::new(),
             tenths: AtomicU8::new(0),
@@ -109,7 +114,7 @@ impl AttemptState {
 
     /// Whether it would use cores that are idle.
     pub fn can_grow(&self) -> bool {
-        let can_move = self.is_whole && self.has_checkpoints;
+        let can_move = self.is_whole && self.has_checkpoints();
         let has_use = self.has_windows.load(Relaxed)
             || can_move && self.threads.load(Relaxed) < self.gauge().useful_threads;
         self.is_interactive && has_use && !self.is_narrowed.load(Relaxed) && self.is_staying()
@@ -148,7 +153,11 @@ impl AttemptState {
                 self.tenths.store((done * 10.0) as u8, Relaxed);
                 self.gauge().note_progress(done);
             }
-            Report::Checkpointed(took) => self.gauge().checkpoint_time = took,
+            Report::Checkpointed { transfer_time, is_stored } => {
+                self.gauge().transfer_time = transfer_time;
+                self.is_kept.fetch_and(!is_stored, Relaxed);
+            }
+            Report::NoCheckpoints => self.has_checkpoints.store(false, Relaxed),
             Report::PastCheckpoints => self.is_past_checkpoints.store(true, Relaxed),
             Report::Note(note) => tracing::info!("{note}"),
             _ => {}
@@ -171,9 +180,13 @@ impl AttemptState {
         self.threads.load(Relaxed) > 0 && self.loan().is_none() && self.is_staying()
     }
 
-    /// Has its run store a checkpoint and end, unless it cannot. A helper just ends, and others do its windows.
+    pub fn has_checkpoints(&self) -> bool {
+        self.has_checkpoints.load(Relaxed)
+    }
+
+    /// Has its run store a checkpoint, if it takes any, and end. A helper just ends, and others do its windows.
     pub fn hand_on(&self, reason: &'static str) {
-        if (self.has_checkpoints || self.is_helper) && !self.is_leaving() {
+        if !self.is_leaving() {
             self.leaving.send_replace(Some(reason));
         }
     }
@@ -181,11 +194,22 @@ impl AttemptState {
     /// Hands its run on as soon as that loses nothing. Work that has no checkpoint may outlast a turn, and would never
     /// end if every turn broke it off.
     pub fn end_turn(&self) {
+        if !self.has_checkpoints() || self.is_kept.load(Relaxed) {
+            return;
+        }
         if self.has_windows.load(Relaxed) {
-            self.is_finishing_windows.store(self.has_checkpoints, Relaxed);
+            self.is_finishing_windows.store(true, Relaxed);
         } else if !self.is_past_checkpoints.load(Relaxed) {
             self.hand_on(TURN_IS_OVER);
         }
+    }
+
+    /// Takes back the order to hand it on.
+    fn keep(&self) {
+        self.is_kept.store(true, Relaxed);
+        self.is_finishing_windows.store(false, Relaxed);
+        self.owes_cores.store(false, Relaxed);
+        self.leaving.send_replace(None);
     }
 
     pub fn is_leaving(&self) -> bool {
@@ -211,13 +235,14 @@ impl AttemptState {
 }
 
 impl Worker {
-    /// Has another process do the task in `dir`.
+    /// Has another process do the task in `dir`. Returns `None` if the run was to be handed on, and must go on here
+    /// from the checkpoint in `dir`, since no server has taken that.
     pub(super) async fn supervise(
         &self,
         dir: &Arc<TempDir>,
         cores: &mut Cores,
         state: &AttemptState,
-    ) -> Result<RunResult, AttemptFailure> {
+    ) -> Result<Option<RunResult>, AttemptFailure> {
         let kind = self.kind_of_task(state, cores);
         let (idle, mut cluster) = (self.idle_processes().take(kind), self.cluster.subscribe());
         let mut process = TaskProcess::with_task(dir, kind, idle).await?;
@@ -267,8 +292,12 @@ impl Worker {
                 }
                 Ok(Report::Freed(count)) => used = used.saturating_sub(count),
                 Ok(Report::MostlyWaiting) => (used, is_joining) = (0, false),
-                Ok(Report::HandedOn) => return Err(state.handed_on()),
-                Ok(Report::Done(result)) => outcome = Some(Ok(*result)),
+                Ok(Report::StoppedUnsaved) if state.is_whole && !*self.is_stopping.borrow() => {
+                    state.keep();
+                    return Ok(None);
+                }
+                Ok(Report::HandedOn | Report::StoppedUnsaved) => return Err(state.handed_on()),
+                Ok(Report::Done(result)) => outcome = Some(Ok(Some(*result))),
                 Ok(Report::Failed(cause, reason)) => {
                     outcome = Some(Err(AttemptFailure(cause, reason)))
                 }
@@ -394,13 +423,14 @@ mod tests {
             "lenders": [], "work_done": 0.0,
         });
         let assignment = serde_json::from_value(assignment).unwrap();
-        let outcomes =
-            [Report::Share(0.5), Report::CanGrow, Report::PastCheckpoints].map(|report| {
-                let state = AttemptState::of(&assignment, &FreeCores::new(1).take(1));
-                state.note(report);
-                state.end_turn();
-                (state.is_leaving(), state.is_finishing_windows.load(Relaxed))
-            });
-        assert_eq!(outcomes, [(true, false), (false, true), (false, false)]);
+        let reports =
+            [Report::Share(0.5), Report::CanGrow, Report::PastCheckpoints, Report::NoCheckpoints];
+        let outcomes = reports.map(|report| {
+            let state = AttemptState::of(&assignment, &FreeCores::new(1).take(1));
+            state.note(report);
+            state.end_turn();
+            (state.is_leaving(), state.is_finishing_windows.load(Relaxed))
+        });
+        assert_eq!(outcomes, [(true, false), (false, true), (false, false), (false, false)]);
     }
 }

@@ -70,12 +70,21 @@ pub(super) enum Report {
     SoFar(Box<fabric_records::SoFar>),
     /// The share of the run that is done.
     Share(f64),
-    /// A checkpoint has taken so long to reach the servers.
-    Checkpointed(Duration),
+    /// It has taken a checkpoint, or a server has got one.
+    Checkpointed {
+        /// About how long its newest checkpoint would take to reach another worker.
+        transfer_time: Duration,
+        /// Whether a server has that one.
+        is_stored: bool,
+    },
+    /// Its scenario allows no checkpoints.
+    NoCheckpoints,
     /// It takes no more checkpoints, although it may have long to go, as when it tests cycles of pauses.
     PastCheckpoints,
-    /// It was told to stop, and has stored what it could.
+    /// It was told to stop, and the servers have its last checkpoint, if it has any.
     HandedOn,
+    /// It was told to stop, but no server has taken its last checkpoint. That is still in its folder.
+    StoppedUnsaved,
     /// Something for the worker's log.
     Note(String),
     Done(Box<RunResult>),

@@ -69,6 +69,16 @@ impl CheckpointFolder {
         self.0.join(hash.to_string()).exists()
     }
 
+    /// Returns the size of the blob `hash`, or 0 if it has no file.
+    pub fn bytes_of(&self, hash: Hash) -> u64 {
+        self.0.join(hash.to_string()).metadata().map_or(0, |it| it.len())
+    }
+
+    /// Gives the checkpoints to the run in `run_dir`, which must be on the same disk and have none.
+    pub fn move_to(self, run_dir: &Path) -> io::Result<()> {
+        fs::rename(self.0, Self::of(run_dir).0)
+    }
+
     /// Reads the file `name`. At most one blob's worth is read, so a huge file cannot exhaust the
     /// memory.
     fn read(&self, name: &str) -> io::Result<Vec<u8>> {

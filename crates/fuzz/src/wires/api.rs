@@ -73,17 +73,17 @@ impl Session<'_> {
         let invitation = json!({"address": "127.0.0.1:1", "keys": {"certificate": "", "key": ""}});
         self.call(
             "musters/invite",
-            json!({"attempt": attempt(0), "guests": 1, "invitation": invitation}),
+            json!({"attempt": attempt(0), "followers": 1, "invitation": invitation}),
         );
         self.call("musters/close", json!({"attempt": attempt(0)}));
         let piece = Hash::of(b"piece");
-        self.call("checkpoints/put", json!({"run": run, "piece": "cGllY2U="}));
+        self.call("checkpoints/put", json!({"run": run, "blob": "cGllY2U="}));
         self.call(
             "checkpoints/publish",
             json!({"attempt": attempt(0), "checkpoints": [piece], "needed": [piece]}),
         );
         self.call("checkpoints/list", json!({"run": run}));
-        self.call("checkpoints/get", json!({"run": run, "piece": piece}));
+        self.call("checkpoints/get", json!({"run": run, "blob": piece}));
         self.page("/machines", json!({}));
         self.page("/runs", json!({"state": "running"}));
         self.call(

@@ -34,6 +34,21 @@ impl Cluster {
         wait_for("progress", || self.workers().into_iter().find(|it| !it.progress.is_empty()));
     }
 
+    /// However fast this machine is, the run of the only `worker` lasts until it has been measured.
+    fn slow_down_until_measured(&self, worker: &Running) {
+        self.run_where("its attempt", |run| run.state == State::Running);
+        let process = wait_for("its process", || child_of(worker.child.id()));
+        let is_measured = || {
+            signal(process, Signal::STOP);
+            std::thread::sleep(std::time::Duration::from_millis(100));
+            let workers = self.workers();
+            signal(process, Signal::CONT);
+            std::thread::sleep(std::time::Duration::from_millis(50));
+            workers[0].pace.runs.first()?.work_left
+        };
+        wait_for("its pace", is_measured);
+    }
+
     /// Checks that the run of `long.toml` in `there` went on from a checkpoint, and gave what one machine gives.
     fn assert_resumed_with_the_same_result(&self) {
         self.test_dir.call("run long.toml --threads 1 --out here").exits(0);
@@ -99,18 +114,7 @@ fn a_run_whose_heir_is_lost_in_the_middle_of_a_move_goes_on_from_where_it_was_ha
     let cluster = with_a_long_scenario();
     let first = cluster.start(WORKER);
     let run = cluster.start("run long.toml --checkpoint-every 1h --out there");
-    cluster.run_where("its attempt", |run| run.state == State::Running);
-    let process = wait_for("its process", || child_of(first.child.id()));
-    // However fast this machine is, the run lasts until it has been measured.
-    let is_measured = || {
-        signal(process, Signal::STOP);
-        std::thread::sleep(std::time::Duration::from_millis(100));
-        let workers = cluster.workers();
-        signal(process, Signal::CONT);
-        std::thread::sleep(std::time::Duration::from_millis(50));
-        workers[0].pace.runs.first()?.work_left
-    };
-    wait_for("its pace", is_measured);
+    cluster.slow_down_until_measured(&first);
     let heir = cluster.become_an_heir();
 
     run.wait().exits(0);
@@ -119,8 +123,51 @@ fn a_run_whose_heir_is_lost_in_the_middle_of_a_move_goes_on_from_where_it_was_ha
     assert_eq!(causes(&record), [Cause::Released, Cause::Lost, Cause::Committed]);
     assert!(reasons(&record)[0].contains("handed on"), "{:?}", reasons(&record));
     cluster.assert_resumed_with_the_same_result();
-    let asked = AwaitHeirs { worker: record.attempts[0].id.worker, except: Vec::new() };
+    let (worker, except, kept) = (record.attempts[0].id.worker, Vec::new(), Vec::new());
+    let asked = AwaitHeirs { worker, except, kept };
     assert_eq!(cluster.remote.call(&asked).unwrap(), []);
+}
+
+#[test]
+fn a_run_whose_checkpoint_finds_no_room_is_not_handed_on_and_keeps_its_work() {
+    let cluster = with_a_long_scenario();
+    let Some(server) = cluster.move_server_1_to_disk("size=40m") else { return };
+    cluster.begin_again();
+    cluster.wait_for_servers(1);
+    let first = cluster.start(WORKER);
+    let run = cluster.start("run long.toml --checkpoint-every 1h --out there");
+    cluster.slow_down_until_measured(&first);
+    // It leaves less than the tenth that a server keeps free.
+    let ballast = format!("/proc/{}/cwd/disk/ballast", server.child.id());
+    std::fs::write(&ballast, vec![0; 37 << 20]).unwrap();
+    let AttemptId { worker, .. } = cluster.become_an_heir();
+
+    wait_for("the run to stay", || first.complained().contains("stays").then_some(()));
+    let (attempts, so_far, lenders, pace, trouble) = Default::default();
+    let beat = Heartbeat { worker, attempts, so_far, next_claim: 0, lenders, trouble, pace };
+    wait_for("the heir's release", || {
+        cluster.remote.call(&beat).unwrap();
+        cluster.runs()[0].attempts[1].ending.clone()
+    });
+    std::fs::remove_file(ballast).unwrap();
+    run.wait().exits(0);
+    assert_eq!(causes(&cluster.runs()[0]), [Cause::Committed, Cause::Released]);
+    cluster.assert_resumed_with_the_same_result();
+}
+
+#[test]
+fn a_run_without_checkpoints_begins_again_on_a_worker_that_is_much_faster() {
+    let cluster = with_a_long_scenario();
+    let first = cluster.start(WORKER);
+    let run = cluster.start("run long.toml --checkpoint-every never --out there");
+    cluster.slow_down_until_measured(&first);
+    cluster.become_an_heir();
+
+    run.wait().exits(0);
+    assert_eq!(causes(&cluster.runs()[0]), [Cause::Released, Cause::Lost, Cause::Committed]);
+    cluster.test_dir.call("run long.toml --threads 1 --out here").exits(0);
+    let [here, there] = ["here", "there"].map(|out| cluster.test_dir.run_folder(out, "dcqcn", 1));
+    there.assert_same_result_as(&here);
 }
 
 #[test]

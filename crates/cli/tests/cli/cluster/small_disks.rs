@@ -18,7 +18,7 @@ impl Cluster {
             .then(|| self.test_dir.start_under(&format!("{UNSHARE} sh small"), command))
     }
 
-    fn move_server_1_to_disk(&self, options: &str) -> Option<Running> {
+    pub(super) fn move_server_1_to_disk(&self, options: &str) -> Option<Running> {
         self.kill_server("server-1");
         self.start_with_disk(options, "cluster server c/server-1.toml --dir disk")
     }

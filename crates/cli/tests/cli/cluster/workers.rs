@@ -116,6 +116,7 @@ fn an_idle_worker_takes_a_stalled_run_over_and_the_first_is_told_to_drop_it() {
         work_left: None,
         move_seconds: 0.0,
         is_stalled: true,
+        would_restart: false,
     };
     let beat = Heartbeat {
         so_far: Vec::new(),
@@ -471,12 +472,13 @@ fn a_checkpoint_that_is_not_stored_forgives_no_crash() {
         .call(&Interrupt { attempt, cause: Cause::Crashed, reason, partial_gang: None })
         .unwrap();
     let (attempt, blob) = (cluster.take_a_run().attempt, Hash::of(b"state"));
-    let publish = PublishCheckpoints { attempt, checkpoints: vec![blob], needed: vec![blob] };
+    let (checkpoints, needed) = (vec![blob], vec![blob]);
+    let publish = PublishCheckpoints { attempt, checkpoints, needed, unsaved: None };
 
-    assert_eq!(cluster.remote.call(&publish).unwrap(), [blob]);
+    assert_eq!(cluster.remote.call(&publish).unwrap().unwrap(), [blob]);
     assert_eq!(cluster.runs()[0].attempts_forgiven, 0);
 
     cluster.remote.call(&PutBlob { run: attempt.run, blob: Blob(b"state".into()) }).unwrap();
-    assert_eq!(cluster.remote.call(&publish).unwrap(), []);
+    assert_eq!(cluster.remote.call(&publish).unwrap().unwrap(), []);
     assert_eq!(cluster.runs()[0].attempts_forgiven, 1);
 }
