@@ -4,6 +4,7 @@
 bench/cluster.py throughput --workers 1000 --runs 10000
 bench/cluster.py rate --workers 600 --servers 6 --server-cores 0 1 2 3 4 5
 bench/cluster.py overload --workers 60 --server-cores 0
+bench/cluster.py crowd --workers 1000 --runs 1500
 bench/cluster.py waits --workers 2 --scenario scenarios/kestrel.toml
 bench/cluster.py windows --workers 16 --scenario scenarios/llama-70b.toml
 bench/cluster.py listing --runs 100000
@@ -29,6 +30,7 @@ import tempfile
 import threading
 import time
 import tomllib
+from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
@@ -167,6 +169,65 @@ def overload():
         time.sleep(seconds)
     report_rate("after the pause")
     call("sweep --cancel sweep")
+
+
+@contextlib.contextmanager
+def runs_held_back() -> Iterator[None]:
+    """Stops the workers' runs for all but 10 ms in a few seconds, so that one machine can hold a thousand.
+    A run is left alone for its first 0.1 s of CPU time."""
+    workers, is_over = [it["pid"] for it in status()["workers"]], threading.Event()
+
+    def runs() -> Iterator[int]:
+        for pid in workers:
+            with contextlib.suppress(OSError):
+                for child in pathlib.Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
+                    ticks = pathlib.Path(f"/proc/{child}/stat").read_text().rsplit(")", 1)[1].split()[11:13]
+                    if sum(map(int, ticks)) >= 0.1 * os.sysconf("SC_CLK_TCK"):
+                        yield int(child)
+
+    def tell(pids: list[int], how: signal.Signals) -> None:
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, how)
+
+    def hold_back() -> None:
+        for turn in itertools.cycle(range(20)):
+            tell(pids := list(runs()), signal.SIGSTOP)
+            if is_over.wait(0.1):
+                return
+            tell(pids[turn::20], signal.SIGCONT)
+            time.sleep(0.01)
+            tell(pids[turn::20], signal.SIGSTOP)
+
+    threading.Thread(target=hold_back, daemon=True).start()
+    try:
+        yield
+    finally:
+        is_over.set()
+
+
+def crowd() -> None:
+    """Shows what long runs on many workers cost the servers, and how long another owner's tiny run then takes."""
+    print(f"up: {up():.1f} s")
+    cluster = status()
+    with runs_held_back():
+        sweep = start(f"sweep {long_scenario(options.seconds)} --seeds {options.runs} --out sweep {THERE}")
+        time.sleep(15)
+        for seed in range(1, 5):
+            began, before = time.time(), cpu_seconds(cluster)
+            start(f"run scenario.toml --seed {seed} --out dee-{seed} {THERE}", "dee").wait()
+            tiny, asked = time.time() - began, timed("cluster status --json --dir c")
+            time.sleep(max(0, began + 10 - time.time()))
+            took, now = time.time() - began, status()
+            cores = {kind: round((spent - before[kind]) / took, 2) for kind, spent in cpu_seconds(cluster).items()}
+            lost = sum(log.read_text().count("joining again") for log in pathlib.Path("c").glob("worker-*.log"))
+            print(f"{now['running']} runs under way, {lost} leases lost; cores in use: {cores}")
+            print(f"  a tiny run took {tiny:.2f} s and `status` {asked:.2f} s; {load()}", flush=True)
+        causes = Counter(it["ending"] and it["ending"]["reason"] for run in all_runs() for it in run["attempts"])
+        print("attempts, by why they ended:", dict(causes))
+        sweep.kill()
+        call("sweep --cancel sweep")
+        time.sleep(5)
 
 
 def waits():
@@ -431,6 +492,28 @@ def uneven() -> None:
     for run in runs:
         steps = (f"{it['worker']} {a - began:.0f}-{b - began:.0f}" for it, (a, b) in zip(run["attempts"], spans(run)))
         print(f"  {run['scheme']}:", ", ".join(steps))
+    if options.with_faults:
+        uneven_with_faults(labels, took)
+
+
+def uneven_with_faults(labels: list[str], usual: float) -> None:
+    """Repeats that verdict under another name, and kills a fifth of the workers and a server half-way."""
+    speeds, server = sorted(options.speeds), status()["servers"][0]
+    with contextlib.ExitStack() as stack:
+        workers = [stack.enter_context(worker("first", speed)) for speed in speeds]
+        began = time.time()
+        run = start(f"run long.toml --set name=again --scheme {','.join(labels)} --seeds 1 --out again {THERE}")
+        time.sleep(usual / 2)
+        for pid in server["pid"], *(it.pid for it in workers[2::5]):
+            os.kill(pid, signal.SIGKILL)
+        run.wait()
+        took = time.time() - began
+
+    def digests(out: str) -> list[str]:
+        return [json.loads(it.read_text())["digest"] for it in sorted(pathlib.Path(out).glob("*/*/summary.json"))]
+
+    print(f"with a server and workers of speeds {speeds[2::5]} killed: {took:.1f} s, {took / usual:.2f} times as long;")
+    print(f"  the digests are {'the same' if digests('again') == digests('there') != [] else 'NOT the same'}")
 
 
 def accept() -> None:
@@ -451,7 +534,7 @@ def accept() -> None:
 
 
 OF_SHORT_RUNS = throughput, rate, overload, waits, listing, faults, accept
-TRIALS = {trial.__name__: trial for trial in (*OF_SHORT_RUNS, windows, losses, shares, uneven)}
+TRIALS = {trial.__name__: trial for trial in (*OF_SHORT_RUNS, crowd, windows, losses, shares, uneven)}
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
 parser.add_argument("what", choices=TRIALS)
 parser.add_argument("--servers", type=int, default=3)
@@ -460,6 +543,7 @@ parser.add_argument("--scenario", type=os.path.abspath)
 parser.add_argument("--flags", default="", help="for the sweep or the run, as in --flags=--metrics-only")
 parser.add_argument("--workers", type=int, default=4)
 parser.add_argument("--speeds", type=float, nargs="+", default=[1, 0.6, 0.33], help="of workers, up to 1")
+parser.add_argument("--with-faults", action="store_true", help="repeat an uneven verdict with faults")
 parser.add_argument("--payloads", type=int, nargs="+", default=[1024, 1024, 2048, 4096, 4096])
 parser.add_argument("--seconds", type=int, default=20, help="of traffic")
 parser.add_argument("--runs", type=int, default=50000)

@@ -6,6 +6,7 @@
     bench/machines.py witness > seen.jsonl
     fabric-bench runs list --json --limit 100000 > runs.json
     bench/machines.py scaling runs.json alone/*/
+    bench/machines.py phases runs.json ticks/*
     bench/machines.py faults runs.json seen.jsonl faults.csv alone/sweep.csv
 """
 
@@ -77,6 +78,37 @@ def scaling(options):
     print("attempts:", dict(Counter(it["ending"]["cause"] for run in runs for it in run["attempts"])))
 
 
+def phases(options: argparse.Namespace) -> None:
+    """Shows where the workers' time went during one sweep. Each of their `ticks` files has many lines of a Unix
+    time and the first line of /proc/stat. Workers run under `nice`, which sets them apart from the network's work."""
+    runs = json.load(options.runs)["runs"]
+    submitted = min(seconds(run["submitted"]) for run in runs)
+    attempts = [it for run in runs for it in run["attempts"]]
+    begun: dict[str, float] = {}
+    ended: dict[str, float] = {}
+    for it in sorted(attempts, key=lambda it: seconds(it["started"])):
+        begun.setdefault(it["worker"], seconds(it["started"]))
+        ended[it["worker"]] = max(ended.get(it["worker"], 0), seconds(it["ending"]["at"]))
+    for phase, times in [
+        ("workers have their first run", sorted(begun.values())),
+        ("runs are saved", commit_times(runs)),
+        ("workers have ended their last attempt", sorted(ended.values())),
+    ]:
+        half, most, last = (times[int(share * (len(times) - 1))] - submitted for share in (0.5, 0.9, 1))
+        print(f"{phase}: half after {half:.1f} s, 90% after {most:.1f} s, the last after {last:.1f} s")
+    states = ["other programs", "workers and runs", "the kernel", "idle", "disk", "interrupts", "network", "the host"]
+    samples = [[line.split() for line in it.read_text().splitlines()] for it in options.alone]
+    for period, since, until in ("until 90%", 0, most), ("in the tail", most, last):
+        ticks: Counter[str] = Counter()
+        for lines in samples:
+            first, final = (min(lines, key=lambda it: abs(float(it[0]) - submitted - at)) for at in (since, until))
+            ticks.update({state: int(b) - int(a) for state, a, b in zip(states, first[2:], final[2:])})
+        print(f"{period}:", ", ".join(f"{state} {count / ticks.total():.1%}" for state, count in ticks.items()))
+    for run in sorted(runs, key=lambda run: commit_times([run]))[-8:]:
+        spans = [(it["worker"], seconds(it["started"]), seconds(it["ending"]["at"])) for it in run["attempts"]]
+        print(f"{run['scheme']}:", ", ".join(f"{name} {a - submitted:.0f}-{b - submitted:.0f}" for name, a, b in spans))
+
+
 def faults(options):
     """`faults` has a Unix time and a name on each line. `alone` are the same sweeps' tables from one machine."""
     runs = {run["key"]: run for run in json.load(options.runs)["runs"]}
@@ -105,6 +137,7 @@ commands = parser.add_subparsers(required=True)
 for action, files, alone in [
     (witness, [], None),
     (scaling, ["runs"], Path),
+    (phases, ["runs"], Path),
     (faults, ["runs", "seen", "faults"], open),
 ]:
     command = commands.add_parser(action.__name__, help=action.__doc__)
