@@ -82,6 +82,16 @@ fn check_as_opened(run: &Run) -> Result<CheckReport, Error> {
     unreadable.filter(|_| report.status() != CheckStatus::Broken).map_or(Ok(report), Err)
 }
 
+/// Makes the `report` on a run's first folder hold for a copy of it, whose summary may say that it is saved.
+pub fn check_copy(copy: &Run, mut report: CheckReport) -> CheckReport {
+    let (fresh, status) = (folder::check_status(copy), report.findings.last_mut());
+    let status = status.expect("the last promise is always judged");
+    status.evidence = fresh.evidence;
+    status.violations.extend(fresh.violations);
+    report.dir.clone_from(&copy.dir);
+    report
+}
+
 /// Judges a run whose tables have been read.
 pub fn check_records(run: &Run, records: &Records) -> Result<CheckReport, Error> {
     let summary = &run.summary;

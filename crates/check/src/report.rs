@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 use std::path::PathBuf;
 
-use fabric_records::Run;
+use borsh::{BorshDeserialize, BorshSerialize};
+use fabric_records::{Run, encoding};
 
 /// How many offending rows are kept for each way of breaking a promise.
 const MAX_EXAMPLES: usize = 3;
 
 /// What the bench promises.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
 pub enum Promise {
     /// Lossless packets are dropped only where a fault struck.
     NoDrops = 1,
@@ -45,7 +47,7 @@ impl Display for Promise {
 }
 
 /// All the cases of one way of breaking a promise.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Violation {
     /// How many there are.
     pub count: u64,
@@ -54,13 +56,14 @@ pub struct Violation {
 }
 
 /// How one promise fared in one run.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Finding {
     /// The promise.
     pub promise: Promise,
     /// What was looked at, in figures.
     pub evidence: String,
     /// The ways in which it was broken, by name.
+    #[borsh(deserialize_with = "encoding::read_by_word")]
     pub violations: BTreeMap<&'static str, Violation>,
 }
 
@@ -113,12 +116,14 @@ pub enum CheckStatus {
 }
 
 /// How one run fared.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct CheckReport {
-    dir: PathBuf,
+    #[borsh(skip)]
+    pub(crate) dir: PathBuf,
     /// Why the run is incomplete, if it is.
     unfinished: Option<String>,
     /// Why the promises that have no finding could not be judged.
+    #[borsh(deserialize_with = "encoding::read_word")]
     why_not_judged: &'static str,
     /// Whether some of the traffic had no packets.
     is_estimated: bool,

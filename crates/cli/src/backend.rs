@@ -8,6 +8,7 @@ use fabric_study::{
     BUILD, BatchControl, LocalRunner, PlannedRun, Recovery, Retention, Runner, Scheduler,
     Subprocesses,
 };
+use fabric_verdict::EncodedAnalyses;
 
 use crate::cluster::Cluster;
 use crate::{Error, MissingRun, Options, Result};
@@ -19,9 +20,12 @@ pub(crate) enum Backend {
 }
 
 /// What the runs of a comparison left.
+#[derive(Default)]
 pub(crate) struct RunFolders {
     pub runs: Vec<Run>,
     pub missing: Vec<MissingRun>,
+    /// What a cluster's workers have worked out from their tables.
+    pub analyses: EncodedAnalyses,
 }
 
 impl Backend {
@@ -77,12 +81,10 @@ impl Backend {
                 let runs = scheduler.run(planned, &control)?;
                 let not_started = planned[runs.len()..].iter();
                 let missing = not_started.map(|run| MissingRun::of(run, None)).collect();
-                Ok(RunFolders { runs, missing })
+                Ok(RunFolders { runs, missing, analyses: EncodedAnalyses::new() })
             }
             Self::Cluster(cluster) => {
-                let (runs, missing) =
-                    cluster.run_and_fetch(all, first, has_auto_seeds, &control)?;
-                let mut folders = RunFolders { runs, missing };
+                let mut folders = cluster.run_and_fetch(all, first, has_auto_seeds, &control)?;
                 // A cluster may answer with a result that it made long ago, for somebody else.
                 for run in &mut folders.runs {
                     run.summary.asked_unix_micros = Some(asked_unix_micros);

@@ -1,13 +1,14 @@
 //! All that the library asks of a team's cluster. Without the feature `cluster`, `no_cluster.rs`
 //! takes this file's place.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use fabric_cluster::api::{Follow, JobOptions, MAX_FOLLOWERS, Sweep};
-use fabric_cluster::{Hash, Kind, Remote};
-use fabric_records::Run;
+use fabric_cluster::{Fetched, Hash, Kind, Remote};
 use fabric_study::{Batch, BatchControl, JobFactory, Key, Outcome, PlannedRun, Retention, Runner};
 
+use crate::backend::RunFolders;
 use crate::{Error, MissingRun, Options, Processes, Result};
 
 /// A connection to a cluster.
@@ -25,7 +26,7 @@ impl Cluster {
         let mut cluster = Self::open(file)?;
         let checkpoint_every = options.checkpoint_interval();
         let client = &mut cluster.0.client;
-        client.job_options = JobOptions { followers, checkpoint_every, is_metrics_only: false };
+        client.job_options = JobOptions { followers, checkpoint_every, ..JobOptions::default() };
         client.is_interactive = true;
         client.settings.clone_from(&options.settings);
         client.cores = options.cores();
@@ -42,12 +43,14 @@ impl Cluster {
     /// Has the cluster do the `planned` runs as one batch, and fetches the folders of those that it did from
     /// the position `first` on. It has the earlier ones already, but its pages judge each batch alone.
     pub fn run_and_fetch(
-        &self,
+        mut self,
         planned: &[PlannedRun],
         first: usize,
         has_auto_seeds: bool,
         control: &BatchControl<'_>,
-    ) -> Result<(Vec<Run>, Vec<MissingRun>)> {
+    ) -> Result<RunFolders> {
+        let schemes = BTreeSet::from_iter(planned.iter().map(|run| &run.label));
+        self.0.client.job_options.schemes_compared = Some(schemes.len());
         let remote = &self.0;
         let factory = JobFactory::default();
         let job = |run: &PlannedRun| (factory.job(&run.scenario, &run.label, run.seed), Vec::new());
@@ -74,13 +77,18 @@ impl Cluster {
                 Outcome::Pending => missing.push(MissingRun::of(run, None)),
             }
         }
-        let runs = remote.wait_unless_stopped(remote.client.fetch_all(&done), control).ok_or_else(
-            || {
-                let remedy = "the cluster keeps them; repeat the command with another --out";
-                Error::Cancelled(format!("not all of the results were fetched, but {remedy}"))
-            },
-        )?;
-        Ok((runs?, missing))
+        let fetched = remote
+            .wait_unless_stopped(remote.client.fetch_for_verdict(&done), control)
+            .ok_or_else(|| {
+            let remedy = "the cluster keeps them; repeat the command with another --out";
+            Error::Cancelled(format!("not all of the results were fetched, but {remedy}"))
+        })?;
+        let mut folders = RunFolders { missing, ..RunFolders::default() };
+        for Fetched { run, analysis } in fetched? {
+            folders.analyses.extend(analysis.map(|it| (run.dir.clone(), it)));
+            folders.runs.push(run);
+        }
+        Ok(folders)
     }
 
     /// Cancels the `batch`, unless it has ended. It leaves one of another owner, and then returns why.
@@ -107,7 +115,7 @@ impl Cluster {
 #[doc(hidden)]
 pub fn fetch_runs(file: &Path, runs: &[String], dir: &Path, options: &Options) -> Result<()> {
     let mut wanted = Vec::new();
-    for run in std::collections::BTreeSet::from_iter(runs) {
+    for run in BTreeSet::from_iter(runs) {
         let (key, folder) = (Key::from_hex(run).map_err(Error::invalid_input)?, dir.join(run));
         if !folder.exists() {
             wanted.push((key.into(), folder));

@@ -2,10 +2,10 @@
 
 use std::path::Path;
 
-use fabric_records::Run;
 use fabric_study::{BatchControl, Error, Key, PlannedRun, Retention, Runner};
 
-use crate::{MissingRun, Options, Result};
+use crate::backend::RunFolders;
+use crate::{Options, Result};
 
 /// No connection to a cluster can exist in this build.
 pub(crate) enum Cluster {}
@@ -27,13 +27,13 @@ impl Cluster {
     }
 
     pub fn run_and_fetch(
-        &self,
+        self,
         _: &[PlannedRun],
         _: usize,
         _: bool,
         _: &BatchControl<'_>,
-    ) -> Result<(Vec<Run>, Vec<MissingRun>)> {
-        match *self {}
+    ) -> Result<RunFolders> {
+        match self {}
     }
 
     pub fn cancel_unless_ended(&self, _: Key) -> Result<Option<String>, Error> {

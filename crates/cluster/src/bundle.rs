@@ -16,6 +16,9 @@ const SUMMARY: &str = "summary.json";
 pub(crate) const SCENARIO: &str = "scenario.toml";
 /// Takes the place of a scenario that is mostly in another stored file.
 const SHARED_SCENARIO: &str = "scenario.shared.json";
+/// Holds a [`fabric_study::encoded_analysis`]. It is no plain name, so no file of a user's can take its place, and
+/// it is never unpacked into a folder.
+const ANALYSIS: &str = ".analysis";
 
 /// The name of the input that has a job measure this bundle again, in place of simulating. It gives
 /// such a job a key of its own for each version of the measuring.
@@ -50,6 +53,7 @@ pub(crate) fn pack(
     run: &Run,
     stored_apart: impl Fn(&str) -> bool,
     shared: Option<&SharedScenario>,
+    analysis: Option<&[u8]>,
     to: &Path,
 ) -> Result<Hash> {
     let pack = || -> io::Result<Hash> {
@@ -73,6 +77,9 @@ pub(crate) fn pack(
                 let mut file = open_plain(&entry.path())?;
                 add(entry.file_name().as_ref(), file.metadata()?.len(), &mut file)?;
             }
+        }
+        if let Some(mut analysis) = analysis {
+            add(ANALYSIS.as_ref(), analysis.len() as u64, &mut analysis)?;
         }
         tar.into_inner()?.flush()?;
         Hash::of_file(to)
@@ -101,8 +108,8 @@ fn append(
     }
 }
 
-/// Unpacks plain files only, whatever the bundle holds.
-pub(crate) fn unpack(bundle: &Path, dir: &Path) -> Result<()> {
+/// Unpacks plain files only, whatever the bundle holds. Returns the run's analysis, if it has one.
+pub(crate) fn unpack(bundle: &Path, dir: &Path) -> Result<Option<Vec<u8>>> {
     unpack_from(BufReader::new(File::open(bundle).at(bundle)?), bundle, dir)
 }
 
@@ -110,7 +117,7 @@ pub(crate) fn unpack(bundle: &Path, dir: &Path) -> Result<()> {
 /// a sampled run, whose windows were measured while it was simulated.
 pub(crate) fn open(bundle: &[u8], job: &Job, dir: &Path) -> Option<Run> {
     fs::create_dir(dir).ok()?;
-    unpack_from(bundle, dir, dir).and_then(|()| take_shared_scenario(dir)).ok()?;
+    unpack_from(bundle, dir, dir).and_then(|_| take_shared_scenario(dir)).ok()?;
     let inputs = job.files.iter().map(|(name, file)| (name.as_str(), file.contents()));
     for (name, contents) in inputs.chain([(SCENARIO, job.scenario.as_bytes())]) {
         fs::write(dir.join(name), contents).ok()?;
@@ -128,18 +135,22 @@ pub(crate) fn take_shared_scenario(dir: &Path) -> Result<Option<SharedScenario>>
     fs::remove_file(&path).at(&path).map(|()| Some(shared))
 }
 
-fn unpack_from(contents: impl io::Read, bundle: &Path, dir: &Path) -> Result<()> {
-    let mut tar = tar::Archive::new(contents);
+fn unpack_from(contents: impl io::Read, bundle: &Path, dir: &Path) -> Result<Option<Vec<u8>>> {
+    let (mut tar, mut analysis) = (tar::Archive::new(contents), None);
     for entry in tar.entries().at(bundle)? {
         let mut entry = entry.at(bundle)?;
         let name = String::from_utf8_lossy(&entry.path_bytes()).into_owned();
+        if name == ANALYSIS {
+            io::copy(&mut entry, analysis.insert(Vec::new())).at(bundle)?;
+            continue;
+        }
         if !is_plain_name(&name) || !entry.header().entry_type().is_file() {
             return Err(Kind::Invalid.because(format!("a result holds `{name}`: not a plain file")));
         }
         let path = dir.join(entry.path().at(bundle)?);
         File::create(&path).and_then(|mut file| io::copy(&mut entry, &mut file)).at(&path)?;
     }
-    Ok(())
+    Ok(analysis)
 }
 
 #[cfg(test)]

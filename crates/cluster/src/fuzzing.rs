@@ -3,7 +3,7 @@
 use std::path::Path;
 
 pub fn unpack_bundle(bundle: &Path, dir: &Path) -> Result<(), crate::Error> {
-    crate::bundle::unpack(bundle, dir)
+    crate::bundle::unpack(bundle, dir).map(drop)
 }
 
 /// All that a server makes of its settings before it listens.

@@ -62,7 +62,7 @@ mod unauthenticated;
 mod votes;
 pub mod worker;
 
-pub use client::{Client, Remote};
+pub use client::{Client, Fetched, Remote};
 pub use config::{ClusterFile, ServerFile};
 pub use error::{Error, Kind};
 pub use hash::Hash;

@@ -6,6 +6,7 @@
 
 use std::cmp::Reverse;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_records::Tier;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
@@ -20,7 +21,7 @@ const MAX_DEPTH: u16 = 7;
 const INTERVALS: usize = 200;
 
 /// Ports of one tier that the pauses reached by the same way.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Branch {
     /// The branch whose nodes paused these ports. It is `None` if the episode's origin did.
     pub parent: Option<usize>,
@@ -96,7 +97,7 @@ fn add_pause(intervals: &mut [f32], pause: Span, whole: Span) {
 }
 
 /// A port that an episode paused.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct PausedPort {
     /// The port.
     pub port: Port,

@@ -4,13 +4,27 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_measure::Figure;
 use fabric_scenario::Requirement;
 use serde::{Deserialize, Serialize};
 
 /// A reason why a requirement is missed. The same values label the measured waits, each of which is
 /// what that cause would look like in a run's records.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    BorshSerialize,
+    BorshDeserialize,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
     /// No bound and no rerun has shown the cause.
@@ -77,7 +91,7 @@ pub struct Diagnosis {
 
 /// A figure that no scheme, buffer setting or routing can beat with the same load on the same
 /// hosts and links.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct Bound {
     /// The figure, in the metric's unit.
     pub figure: Figure,

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_measure::samples::Sampler;
 use fabric_measure::units::Slowdown;
 use fabric_measure::{Figure, slowdown};
@@ -30,7 +31,7 @@ const TAGS_KEPT: usize = 3;
 const VICTIMS_NAMED: usize = 3;
 
 /// The pauses that began at one port, in one span of time.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct Episode {
     /// The port that could not send on what it was given. In a deadlock, the first of a cycle to be
     /// paused.
@@ -83,7 +84,7 @@ pub struct Episode {
 }
 
 /// Why an episode's origin could not send on what it was given.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, BorshSerialize, BorshDeserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum PauseTrigger {
     /// More came for it than its link carries.
@@ -101,7 +102,7 @@ pub enum PauseTrigger {
 }
 
 /// The traffic with one tag that was sent through an episode's origin.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct ContributingTraffic {
     /// The tag.
     pub tag: Arc<str>,
@@ -114,7 +115,7 @@ pub struct ContributingTraffic {
 }
 
 /// The messages with one tag that met an episode's pauses, although they did not cause them.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct Victim {
     /// The tag.
     pub tag: Arc<str>,
@@ -125,7 +126,7 @@ pub struct Victim {
 }
 
 /// The slowest of the victims' messages from one host to another.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct VictimMessage {
     /// The name of its source.
     pub src: NodeName,

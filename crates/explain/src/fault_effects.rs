@@ -1,5 +1,6 @@
 //! The faults of a run, and the harm that no episode of pauses and no slow message shows.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_measure::delivered_ns;
 use fabric_model::workload::Load;
 use fabric_records::{DropCause, Error, FaultKind, FaultRow, LossTotalRow, NodeNames};
@@ -11,7 +12,7 @@ use super::keys::Span;
 use super::run_index::{Link, RunIndex};
 
 /// What failed during a run, and what that cost.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct FaultEffects {
     /// The faults that began before the run ended. The `faults` table has them too.
     #[serde(skip)]
@@ -32,7 +33,9 @@ pub struct FaultEffects {
 }
 
 /// The time for which a slice of a collective was ready, but had not been cleared to send.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, BorshSerialize, BorshDeserialize,
+)]
 pub struct ClearToSendWait {
     /// From when both its sender and its receiver were ready, until it started.
     pub wait_ns: u64,

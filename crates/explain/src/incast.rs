@@ -8,6 +8,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_records::NodeName;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
@@ -17,7 +18,7 @@ use super::run_index::RunIndex;
 
 /// Many senders that start to send to one host at the same time: a read, or such writes or
 /// messages in a flow file. Times that end in `after_ns` are counted from `start_ns`.
-#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct Incast {
     /// The tag of its messages, or of the first if they differ.
     pub tag: Arc<str>,

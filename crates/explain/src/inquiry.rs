@@ -4,8 +4,10 @@
 //! misses the limit in a rerun from which the other causes have been taken away. The rule simulates
 //! nothing. It reads the [`Reruns`] that have been done, and asks for the next one that it needs.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_measure::phrases::{capitalised, listed, listed_briefly};
 use fabric_measure::{Better, Metric, Metrics, Provenances, Requirement, Unit, show};
+use fabric_records::encoding;
 use itertools::Itertools;
 
 use crate::reruns::{Removal, Rerun, RerunFigures, Reruns};
@@ -13,9 +15,10 @@ use crate::waits::Waits;
 use crate::{Bound, Cause, Diagnoses, Diagnosis};
 
 /// A requirement that one run missed, with all that its own records say about that.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Inquiry {
     /// What was missed.
+    #[borsh(serialize_with = "encoding::write_json", deserialize_with = "encoding::read_json")]
     pub requirement: Requirement,
     /// The run's figure, which is the worst possible if its load never finished.
     pub(crate) figure: f64,
@@ -24,12 +27,13 @@ pub struct Inquiry {
     /// What the run has that could be to blame, from the most exceptional to the most ordinary.
     pub(crate) suspects: Vec<Suspect>,
     /// The schemes that are tried in place of the run's own.
+    #[borsh(deserialize_with = "encoding::read_words")]
     pub(crate) other_schemes: Vec<&'static str>,
     pub(crate) waits: Waits,
 }
 
 /// A possible cause, and the change that takes it away.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Suspect {
     pub cause: Cause,
     pub removal: Removal,

@@ -40,6 +40,7 @@ mod xoffs;
 
 use std::collections::BTreeMap;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_measure::metrics::Measures;
 use fabric_measure::{JobIterations, Loads, Metrics, Provenances, Setup};
 use fabric_model::Fabric;
@@ -74,7 +75,7 @@ const MAX_EPISODES_REPORTED: usize = 5;
 const MAX_RATIO_TO_WORST: u64 = 100;
 
 /// Why one run went as it did.
-#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct Explanation {
     /// The episodes with the most time paused, worst first, and the worst deadlock however small.
     pub episodes: Vec<Episode>,
@@ -101,7 +102,7 @@ pub struct Explanation {
 }
 
 /// A sign that the run says little about its scheme.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, BorshSerialize, BorshDeserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum InactivityReason {
     /// Every message can be sent before the first word of it comes back.
@@ -113,7 +114,9 @@ pub enum InactivityReason {
 }
 
 /// A kind of traffic.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, BorshSerialize, BorshDeserialize,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum TrafficKind {
     /// Storage reads.

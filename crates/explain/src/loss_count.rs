@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_measure::phrases::counted;
 use fabric_model::record::Trims;
 use fabric_records::{Coverage, LossTotalRow};
@@ -10,7 +11,7 @@ use serde::{Serialize, Serializer};
 use super::keys::Span;
 
 /// A number of dropped or trimmed packets. It is serialised as null if it is only a lower bound.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LossCount {
     /// How many are known.
     pub packets: u64,
@@ -52,6 +53,6 @@ impl fmt::Display for LossCount {
 
 impl Serialize for LossCount {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (!self.is_lower_bound).then_some(self.packets).serialize(serializer)
+        Serialize::serialize(&(!self.is_lower_bound).then_some(self.packets), serializer)
     }
 }

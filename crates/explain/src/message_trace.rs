@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_measure::delivered_ns;
 use fabric_records::{Error, MessageRow, NodeName, Records, Tier};
 use itertools::Itertools;
@@ -22,7 +23,7 @@ use super::{Analysis, LossCount};
 const MAX_HOPS_LISTED: usize = 16;
 
 /// What one message met between its start and its acknowledgement, or the end of the run.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct MessageTrace {
     /// The message.
     pub message: MessageRow,
@@ -55,7 +56,7 @@ pub struct MessageTrace {
 }
 
 /// The time from a message's delivery until its sender learnt of it.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct LateAck {
     /// How long that was.
     pub time_ns: u64,
@@ -65,7 +66,7 @@ pub struct LateAck {
 }
 
 /// One port on a message's path, while the message was under way.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct Hop {
     /// The port.
     pub port: Port,

@@ -6,6 +6,7 @@
 //! messages was sent again, and a silence as long as the retransmission timeout (RTO) shows a wait
 //! for that timeout. A clear-to-send has no records, but a slice that waited as long for one shows its timeout.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_model::Fabric;
 use fabric_model::ids::MessageId;
 use fabric_model::settings::Recovery;
@@ -26,7 +27,7 @@ const MIN_SILENCE_IN_RTOS: f64 = 0.9;
 const MAX_QUEUES_PER_ROUND_TRIP: u64 = 4;
 
 /// What a QP sent again because its flowlets overtook each other.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct Reordering {
     /// The size on the wire of all that the QP sent in the busy period that has the message.
     pub sent_bytes: u64,

@@ -6,6 +6,7 @@
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_measure::{Metrics, Provenances, Requirement};
 use fabric_records::{Error, Run, add_checksum, has_valid_checksum, read_plain};
 use serde::{Deserialize, Serialize};
@@ -20,7 +21,7 @@ pub struct Rerun {
 }
 
 /// Something that a rerun takes away.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Removal {
     /// No node or link fails, and no link corrupts packets.

@@ -2,6 +2,7 @@
 
 use std::sync::OnceLock;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_model::Fabric;
 use fabric_model::ids::NodeId;
 use fabric_records::{
@@ -15,7 +16,7 @@ use super::keys::{PortKey, Span};
 use super::pauses::Pauses;
 
 /// A port, with enough to name it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct Port {
     /// Its node.
     pub node: u32,

@@ -5,8 +5,10 @@
 
 use std::collections::BTreeMap;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_measure::Metric;
 use fabric_measure::phrases::{listed, percent};
+use fabric_records::encoding;
 use itertools::Itertools;
 
 use crate::Cause;
@@ -15,8 +17,9 @@ use crate::Cause;
 const MAX_LISTED: usize = 4;
 
 /// How the figure of one missed requirement divides.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Waits {
+    #[borsh(serialize_with = "encoding::write_json", deserialize_with = "encoding::read_json")]
     pub metric: Metric,
     /// What is divided, as in "the 57 ms that an iteration takes".
     pub whole: String,

@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_records::{Error, NodeRow, PortRow, Records, Summary, Tier};
 
 use crate::units::{Bytes, Nanos};
 
 /// Pauses, back-offs, queues and buffers, in one run or pooled over several.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Congestion {
     /// Time paused, summed over the ports of each tier that the fabric has.
     pub paused_by_tier: BTreeMap<Tier, Nanos>,
@@ -39,7 +40,7 @@ pub struct Congestion {
 }
 
 /// The most that a switch's buffer held. Ordered by that amount.
-#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd, BorshSerialize, BorshDeserialize)]
 pub struct PeakBuffer {
     /// How much was in use.
     pub used: Bytes,
@@ -48,7 +49,7 @@ pub struct PeakBuffer {
 }
 
 /// A queue reached its limit. Ordered by when.
-#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd, BorshSerialize, BorshDeserialize)]
 pub struct LimitReached {
     /// When.
     pub at: Nanos,

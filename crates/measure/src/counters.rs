@@ -7,9 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_records::{
     DropCause, ESCAPE_PRIORITY, Error, Incident, NodeName, NodeNames, PortName, PortPriorityRow,
-    Records, Tier,
+    Records, Tier, encoding,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -154,13 +155,15 @@ pub struct Counters {
 }
 
 /// One counter over all the ports that have it.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CounterTotal {
     /// Where an operator reads it, such as `ethtool -S`.
+    #[borsh(deserialize_with = "encoding::read_word")]
     pub source: &'static str,
     /// Its name there.
     pub name: String,
     /// What it counts.
+    #[borsh(deserialize_with = "encoding::read_word")]
     pub unit: &'static str,
     /// The sum over all ports, or for a watermark the greatest.
     pub total: u64,

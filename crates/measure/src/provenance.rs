@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_records::{Engine, Summary};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -171,7 +172,7 @@ fn sample_noun(metric: Metric) -> &'static str {
 }
 
 /// A number that may be infinite. JSON has no such numbers, so there it is `"inf"` or `"-inf"`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd, BorshSerialize, BorshDeserialize)]
 pub struct Figure(pub f64);
 
 impl Serialize for Figure {
@@ -192,7 +193,7 @@ impl<'de> Deserialize<'de> for Figure {
             Word(String),
         }
         if !deserializer.is_human_readable() {
-            return f64::deserialize(deserializer).map(Self);
+            return <f64 as Deserialize>::deserialize(deserializer).map(Self);
         }
         match Written::deserialize(deserializer)? {
             Written::Number(number) => Ok(Self(number)),

@@ -2,6 +2,7 @@
 
 use std::marker::PhantomData;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_records::{ExternalSorter, Sorted};
 use itertools::Itertools;
 
@@ -9,7 +10,7 @@ const SIGN: u64 = 1 << 63;
 
 /// Observations of the quantity `Q`. Infinite ones count like any other. Each statistic is `None`
 /// if there are no observations.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Samples<Q> {
     keys: Sorted<1>,
     /// Further observations, of which only the counts are known. Each entry is a key, and how many of these

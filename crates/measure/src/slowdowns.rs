@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_records::{Error, MessageRow, Outcome, Records, Sorted, Summary, Via};
 use itertools::Itertools;
 use rayon::prelude::*;
@@ -247,7 +248,9 @@ pub fn by_size(
 }
 
 /// Messages of like size. Each is in the first class that fits it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub enum SizeClass {
     /// Up to 10 kB.
     UpTo10kB,

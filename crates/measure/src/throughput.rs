@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::hash::Hash;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_records::{Error, LongTable, MessageRow, Outcome};
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
@@ -10,7 +11,7 @@ use rustc_hash::FxHashMap;
 use crate::units::{Bytes, GigabitsPerSecond, Nanos};
 
 /// What the messages with one tag got through, and in how long.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Throughput {
     /// The payload of all of them.
     pub offered: Bytes,

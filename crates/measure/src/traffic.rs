@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_model::Fabric;
 use fabric_records::{
     Error, Load, LoadKind, MessageRow, OperationRow, Records, Row, Summary, parallel,
@@ -23,7 +24,7 @@ use crate::units::{Fairness, GigabytesPerSecond, Nanos, Slowdown};
 use crate::{Metric, Samples};
 
 /// How the load fared, in one run or pooled over several.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Traffic {
     /// The time of each whole read.
     pub read_time: Samples<Nanos>,
@@ -40,7 +41,7 @@ pub struct Traffic {
 }
 
 /// What one run of nccl-tests would measure, at one size or several.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Series {
     /// Such as `all-reduce`.
     pub name: String,
@@ -68,7 +69,7 @@ impl fmt::Display for Series {
 }
 
 /// Every iteration of every job of one series, at one size.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Collective {
     /// The time of each.
     pub time: Samples<Nanos>,

@@ -7,6 +7,7 @@ macro_rules! quantity {
     ($(#[$doc:meta])* $name:ident, $scales:expr) => {
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
+        #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
         pub struct $name(pub f64);
 
         impl From<f64> for $name {

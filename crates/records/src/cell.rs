@@ -57,7 +57,9 @@ unsigned_cell!(u32, Int32Type, u32, "INTEGER(32,false)");
 unsigned_cell!(u64, Int64Type, u64, "INTEGER(64,false)");
 
 /// A finite number, which may be negative or have a fraction.
-#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, serde::Serialize, borsh::BorshSerialize, borsh::BorshDeserialize,
+)]
 pub struct Real(pub f64);
 
 /// No finite number differs from itself.
@@ -122,6 +124,7 @@ macro_rules! words {
     }) => {
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
+        #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
         pub enum $name {
             $($(#[$variant_doc])* #[serde(rename = $word)] $variant,)+
         }

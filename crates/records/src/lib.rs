@@ -17,6 +17,7 @@ mod checksum;
 mod claims;
 mod column;
 mod condensed;
+pub mod encoding;
 mod engine;
 mod error;
 mod estimation;

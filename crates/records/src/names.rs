@@ -2,13 +2,14 @@
 
 use std::fmt;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use rustc_hash::FxHashMap;
 use serde::{Serialize, Serializer};
 
 use crate::{NodeRow, PortRow, Tier};
 
 /// The name of a node. It is short, and is stored in place so that it can be copied like an id.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct NodeName {
     text: [u8; Self::MAX_LENGTH],
     length: u8,
@@ -61,7 +62,7 @@ impl Serialize for NodeName {
 }
 
 /// What to call a port. It is shown as in "Ethernet80" if the scenario names it, and otherwise as in "port 3".
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, BorshSerialize, BorshDeserialize)]
 #[serde(untagged)]
 pub enum PortName {
     /// The name that the scenario gives it.
@@ -100,7 +101,7 @@ impl fmt::Display for PortName {
 }
 
 /// The names of all nodes of a run, and of those ports that have one.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct NodeNames {
     nodes: FxHashMap<u32, NodeName>,
     ports: FxHashMap<(u32, u16), PortName>,

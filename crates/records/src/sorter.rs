@@ -10,6 +10,7 @@ use std::io::{self, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use rayon::prelude::*;
 use zerocopy::IntoBytes;
@@ -151,6 +152,23 @@ impl<const N: usize> Sorted<N> {
 impl<const N: usize> PartialEq for Sorted<N> {
     fn eq(&self, other: &Self) -> bool {
         self.iter().eq(other.iter())
+    }
+}
+
+impl<const N: usize> BorshSerialize for Sorted<N> {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.len().serialize(writer)?;
+        self.iter().try_for_each(|item| item.serialize(writer))
+    }
+}
+
+impl<const N: usize> BorshDeserialize for Sorted<N> {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut sorter = ExternalSorter::default();
+        for _ in 0..usize::deserialize_reader(reader)? {
+            sorter.push(<[u64; N]>::deserialize_reader(reader)?);
+        }
+        Ok(sorter.sort())
     }
 }
 

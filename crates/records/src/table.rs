@@ -69,6 +69,7 @@ macro_rules! tables {
         $(
             $(#[$doc])*
             #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
+            #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
             pub struct $row {
                 $($(#[$column_doc])* pub $column: $cell,)+
             }

@@ -1,6 +1,7 @@
 //! Runs, grouped by scheme, measured and judged.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use fabric_explain::{Inquiry, Reruns};
@@ -20,6 +21,10 @@ const MEMORY_DIVISOR: u64 = 3;
 const BYTES_PER_ROW: u64 = 500;
 /// The other tables of a condensed run take as much as the rows that it does without, up to so many.
 const MAX_ROWS_FOR_TOTALS: u64 = 5_000_000;
+
+/// The [`encoded_analysis`](crate::encoded_analysis) of some runs, by their folders. They are trusted, so they must
+/// come from whoever made the runs.
+pub type EncodedAnalyses = HashMap<PathBuf, Vec<u8>>;
 
 /// Schemes side by side.
 #[derive(Clone, Debug)]
@@ -46,14 +51,23 @@ impl Comparison {
         judged_by: Option<&Run>,
         setup_of: &SetupOf<'_>,
     ) -> Result<Self, Error> {
-        Self::reading(runs, judged_by, setup_of, &Records::read)
+        Self::with_analyses(runs, judged_by, setup_of, &EncodedAnalyses::new())
+    }
+
+    /// The same, but a run's tables are not read if one of the `analyses` stands for them.
+    pub fn with_analyses(
+        runs: &[Run],
+        judged_by: Option<&Run>,
+        setup_of: &SetupOf<'_>,
+        analyses: &EncodedAnalyses,
+    ) -> Result<Self, Error> {
+        Self::reading(runs, judged_by, setup_of, &Records::read, analyses)
     }
 
     /// The same as [`Self::of`], if no table may take more than `max_bytes` of memory.
     pub fn within(runs: &[Run], max_bytes: usize) -> Result<Self, Error> {
-        Self::reading(runs, latest_run(runs)?, &Setup::of, &|run| {
-            Records::read_within(run, max_bytes)
-        })
+        let read = &|run: &Run| Records::read_within(run, max_bytes);
+        Self::reading(runs, latest_run(runs)?, &Setup::of, read, &EncodedAnalyses::new())
     }
 
     fn reading(
@@ -61,6 +75,7 @@ impl Comparison {
         judged_by: Option<&Run>,
         setup_of: &SetupOf<'_>,
         read: &Read<'_>,
+        analyses: &EncodedAnalyses,
     ) -> Result<Self, Error> {
         // Every run is measured and diagnosed against the requirements that it will be judged by.
         let (mut reference, mut stated) = (None, Vec::new());
@@ -98,7 +113,13 @@ impl Comparison {
         let featured = timeline::runs_to_plot(runs);
         let measure = |run: &Run| {
             let timelines = featured.iter().any(|it| it.dir == run.dir).then_some(featured.len());
-            AnalysedRun::of(run, timelines, setup_of, read)
+            AnalysedRun::of(
+                run,
+                timelines,
+                setup_of,
+                read,
+                analyses.get(&run.dir).map(Vec::as_slice),
+            )
         };
         for batch in runs.chunks(at_once) {
             for (seed, traffic) in batch.par_iter().map(measure).collect::<Result<Vec<_>, _>>()? {

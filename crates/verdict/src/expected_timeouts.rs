@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_measure::JobIterations;
 use fabric_model::Fabric;
 use fabric_model::ecmp::Tracer;
@@ -25,7 +26,7 @@ use crate::overlapping_timeouts::{
 const MAX_KNOWN_SHARES: usize = 4_000_000;
 
 /// The timeouts of a run for which `[failures]` has drawn bit errors.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Timeouts {
     /// How many its NICs had.
     pub simulated: u64,
@@ -34,7 +35,7 @@ pub(crate) struct Timeouts {
 }
 
 /// How one job's traffic meets the bad links.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Exposure {
     /// How many collectives and sends of one iteration wait for a timeout, on average, until any QP has moved.
     pub per_iteration: f64,

@@ -3,6 +3,7 @@
 //! It needs only each run's [`Metrics`], so it also judges runs whose records are elsewhere.
 
 pub mod advice;
+mod analysis;
 mod assessment;
 mod auto_seeds;
 mod basis;
@@ -49,10 +50,11 @@ use candidate::{Candidate, rank, shared_seeds};
 use lead::{Lead, Order};
 use mishaps::Mishaps;
 
+pub use analysis::encoded_analysis;
 pub use assessment::{Assessment, cause_in_words, requirement_title};
 pub use auto_seeds::AutoSeeds;
 pub use basis::estimates_sentence;
-pub use comparison::Comparison;
+pub use comparison::{Comparison, EncodedAnalyses};
 pub use designs::{Design, DesignVerdict, note_on_omissions};
 pub use fabric_explain::{Bound, Cause, Diagnoses, Diagnosis};
 pub use fabric_measure::RequirementStatus;

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 
 use fabric_check::CheckReport;
 use fabric_explain::{Diagnoses, Explanation, Incast, Inquiry, IterationEnds, Reruns};
-use fabric_measure::metrics::Measures;
 use fabric_measure::timeline::Timeline;
 use fabric_measure::{
-    Congestion, CounterTotal, Counters, JobIterations, Metric, MetricKey, Metrics, Provenances,
-    Setup, Traffic, Unit, has_records, show, unless_read_failed,
+    Congestion, CounterTotal, JobIterations, Metric, MetricKey, Metrics, Provenances, Setup,
+    Traffic, Unit, has_records, show, unless_read_failed,
 };
 use fabric_records::{Error, Records, Run, Summary, parallel};
 
+use crate::analysis::Analysis;
 use crate::expected_timeouts::Timeouts;
 use crate::{ShownFigure, Termination, is_estimate, with_sign};
 
@@ -74,18 +74,27 @@ impl AnalysedRun {
     }
 
     /// The only place where a run's tables are read. All that needs them happens here.
-    /// It gets a timeline if it is to be one of so many `timelines`.
+    /// It gets a timeline if it is to be one of so many `timelines`. An `encoded` analysis that fits spares the reading.
     pub(crate) fn of(
         run: &Run,
         timelines: Option<usize>,
         setup_of: &SetupOf<'_>,
         read: &Read<'_>,
+        encoded: Option<&[u8]>,
     ) -> Result<(Self, Traffic), Error> {
         let summary = run.summary.clone();
         let read = || has_records(run)?.then(|| read(run)).transpose();
-        let (records, setup) = parallel::join(read, || setup_of(run));
+        let (records, setup) = parallel::join(|| encoded.is_none().then(read), || setup_of(run));
         let setup = unless_read_failed(setup, run)?;
-        let Some(owned) = records? else {
+        let decode = |(bytes, setup)| Analysis::decode(bytes, run, setup, timelines);
+        let mut analysis = encoded.zip(setup.as_ref().ok()).and_then(decode);
+        if analysis.is_none()
+            && let Some(records) = records.unwrap_or_else(read)?
+        {
+            analysis = Some(Analysis::of(run, &records, setup.as_ref().ok(), timelines)?);
+            rayon::spawn(|| drop(records));
+        }
+        let Some(analysis) = analysis else {
             let (metrics, promises) = (Metrics::default(), fabric_check::check(run)?);
             let seed = Self {
                 summary,
@@ -105,43 +114,27 @@ impl AnalysedRun {
             };
             return Ok((seed, Traffic::default()));
         };
-        let records = &owned;
-        let check = || fabric_check::check_records(run, records);
-        let explain = || Explanation::with_measures(&summary, records, setup.as_ref().ok());
-        let timeline = || timelines.map(|count| Timeline::of(&summary, records, count)).transpose();
-        let counters =
-            || timelines.map(|_| Counters::of(records).map(|it| it.totals())).transpose();
-        let ((explained, counters), (timeline, promises)) = parallel::join(
-            || parallel::join(explain, counters),
-            || parallel::join(timeline, check),
-        );
-        let (explanation, Measures { metrics, sources, traffic, congestion, jobs }, inquiries) =
-            explained?;
-        let timeouts =
-            setup.as_ref().map_or(Ok(None), |it| Timeouts::of(&it.fabric, &jobs, records))?;
-        let jobs = jobs.into_iter().map(|job| job.corrected(&summary)).collect();
-        rayon::spawn(|| drop(owned));
         let has_failure = setup.as_ref().is_ok_and(|it| it.fabric.failures.is_some());
-        let uses_reruns = has_failure || !inquiries.is_empty();
+        let uses_reruns = has_failure || !analysis.inquiries.is_empty();
         let reruns =
             if uses_reruns { Reruns::of(run, crate::MEASURING)? } else { Reruns::default() };
         let seed = Self {
             summary,
             setup,
-            congestion: Some(congestion),
-            metrics,
-            sources,
-            jobs,
+            congestion: Some(analysis.congestion),
+            metrics: analysis.metrics,
+            sources: analysis.sources,
+            jobs: analysis.jobs,
             control: reruns.control().cloned(),
-            timeouts,
-            diagnoses: Inquiry::diagnoses(&inquiries, &reruns),
-            inquiries,
-            promises: promises?,
-            explanation: Some(explanation),
-            timeline: timeline?,
-            counters: counters?.unwrap_or_default(),
+            timeouts: analysis.timeouts,
+            diagnoses: Inquiry::diagnoses(&analysis.inquiries, &reruns),
+            inquiries: analysis.inquiries,
+            promises: analysis.promises,
+            explanation: Some(analysis.explanation),
+            timeline: analysis.timeline,
+            counters: analysis.counters,
         };
-        Ok((seed, traffic))
+        Ok((seed, analysis.traffic))
     }
 }
 

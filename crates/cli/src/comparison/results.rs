@@ -10,7 +10,7 @@ use fabric_study::{
     Effort, RemadeFolder, RerunOutcome, RunInquiries, do_reruns, reports, usable_cores,
 };
 use fabric_verdict::before_after::{ComparedRun, RunFigures};
-use fabric_verdict::{Comparison, SetupOf, Verdict};
+use fabric_verdict::{Comparison, EncodedAnalyses, SetupOf, Verdict};
 
 use super::search::ensure_not_of_sweep;
 use super::selection::{Lead, Selection};
@@ -81,7 +81,8 @@ impl Results {
         }
         let selection = Selection::of(dir, &lead)?;
         ensure_not_of_sweep(dir, &selection.runs)?;
-        Self::of(selection, lead, &OutputDir::Named(dir.to_owned()), &Setup::of)
+        let out = &OutputDir::Named(dir.to_owned());
+        Self::of(selection, lead, out, &Setup::of, &EncodedAnalyses::new())
     }
 
     pub(super) fn of(
@@ -89,10 +90,11 @@ impl Results {
         lead: Lead,
         out: &OutputDir,
         setup_of: &SetupOf<'_>,
+        analyses: &EncodedAnalyses,
     ) -> Result<Self> {
         let Selection { runs, judged_by, planned, .. } = &selection;
         rayon::spawn(fabric_report::prepare);
-        let mut comparison = Comparison::with_setups(runs, Some(judged_by), setup_of)
+        let mut comparison = Comparison::with_analyses(runs, Some(judged_by), setup_of, analyses)
             .map_err(|error| unreadable(&error, runs))?
             .expecting(planned);
         selection.complete(&mut comparison.verdict.scope, out.path());
@@ -230,7 +232,7 @@ impl Results {
             }
             reports::in_folder(self.dir()).remove(reports::OF_COMPARISON)?;
             let selection = Selection::of(self.dir(), &self.lead)?;
-            self = Self::of(selection, self.lead, &self.out, &Setup::of)?;
+            self = Self::of(selection, self.lead, &self.out, &Setup::of, &EncodedAnalyses::new())?;
         }
         Ok(self)
     }

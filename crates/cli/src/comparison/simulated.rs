@@ -8,6 +8,7 @@ use fabric_measure::Setup;
 use fabric_measure::units::Nanos;
 use fabric_records::Run;
 use fabric_study::Effort;
+use fabric_verdict::EncodedAnalyses;
 
 use super::selection::{Lead, Selection};
 use super::{ComparisonPlan, Results};
@@ -22,6 +23,7 @@ pub struct Simulated {
     /// The runs of a resumed folder that had ended before, and then those that were just done.
     runs: Vec<Run>,
     missing: Vec<MissingRun>,
+    analyses: EncodedAnalyses,
     warnings: Vec<String>,
     /// The results, if the runs were measured to see whether they need more seeds.
     measured: Option<Results>,
@@ -40,13 +42,15 @@ impl Simulated {
     /// The state before the `plan` has done any run.
     pub(super) fn new(plan: ComparisonPlan) -> Self {
         let runs = plan.ended_before.clone().unwrap_or_default();
-        Self { plan, runs, missing: Vec::new(), warnings: Vec::new(), measured: None }
+        let (missing, analyses, warnings) = Default::default();
+        Self { plan, runs, missing, analyses, warnings, measured: None }
     }
 
     /// Takes in a round of runs.
     pub(super) fn add(&mut self, folders: RunFolders, warnings: Vec<String>) {
         self.runs.extend(folders.runs);
         self.missing.extend(folders.missing);
+        self.analyses.extend(folders.analyses);
         self.warnings.extend(warnings);
         self.measured = None;
     }
@@ -150,7 +154,9 @@ impl Simulated {
             None => Setup::of(run),
         };
         selection.runs = selection.runs.into_iter().map(|it| it.stopped_by(should_stop)).collect();
-        within_threads(options.cores(), || Results::of(selection, lead, out, &setup_of))
+        within_threads(options.cores(), || {
+            Results::of(selection, lead, out, &setup_of, &self.analyses)
+        })
     }
 
     /// Fails unless [`Self::is_complete`].

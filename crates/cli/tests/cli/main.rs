@@ -86,6 +86,7 @@ mod scale_up;
 mod schemes;
 mod searches;
 mod send_and_recv;
+mod sent_analyses;
 mod serve;
 mod sick_links;
 mod side_by_side;

@@ -26,6 +26,9 @@ pub struct JobOptions {
     /// Whether to store only what it takes to make the run's tables again, and its figures.
     #[serde(default)]
     pub is_metrics_only: bool,
+    /// How many schemes the verdict that waits for the run compares, if one does. The worker then analyses a large run for it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub schemes_compared: Option<usize>,
 }
 
 /// What a worker is to a run.

@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 pub use remote::Remote;
+pub use results::Fetched;
 pub(crate) use results::upload_again;
 
 use backoff::Backoff;

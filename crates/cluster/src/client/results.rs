@@ -20,6 +20,14 @@ use crate::{Hash, RunRecord, RunResult};
 
 const FETCHES_AT_ONCE: usize = 8;
 
+/// A run that has been fetched.
+pub struct Fetched {
+    /// Its folder.
+    pub run: Run,
+    /// Its [`fabric_study::encoded_analysis`], if its worker made one.
+    pub analysis: Option<Vec<u8>>,
+}
+
 /// Ends a simulation whose fetch has been given up.
 #[derive(Default)]
 struct StopOnDrop(Arc<AtomicBool>);
@@ -36,16 +44,17 @@ impl Client {
     ///
     /// Tables that were not stored are made again on this machine, and checked against the digest.
     pub async fn fetch(&self, run: Hash, dir: &Path) -> Result<Run> {
-        self.fetch_with(run, dir, self.cores).await
+        Ok(self.fetch_with(run, dir, self.cores).await?.run)
     }
 
-    async fn fetch_with(&self, run: Hash, dir: &Path, threads: usize) -> Result<Run> {
+    async fn fetch_with(&self, run: Hash, dir: &Path, threads: usize) -> Result<Fetched> {
         let record = self.call(&VerifyRun { run }).await?;
         record.warning().inspect(|warning| tracing::warn!("warning: {warning}"));
         let result = record.result.ok_or(Kind::Invalid.because("the run has no result"))?;
         if dir.symlink_metadata().is_ok() {
             let dir = dir.to_owned();
-            return run_blocking(move || fetched_before(&dir, result.measured.summary)).await;
+            let run = run_blocking(move || fetched_before(&dir, result.measured.summary)).await?;
+            return Ok(Fetched { run, analysis: None });
         }
         let Summary { build, version, .. } = &result.measured.summary;
         if let Some(build) = build.as_ref().filter(|&it| result.is_metrics_only && it != BUILD) {
@@ -61,7 +70,7 @@ impl Client {
             tempfile::Builder::new().prefix(STAGING_PREFIX).tempdir_in(parent).at(parent)?;
         let (packed, folder) = (staging.path().join("bundle"), staging.path().join("run"));
         fs::create_dir(&folder).at(&folder)?;
-        self.download_bundle(result.bundle, &packed, &folder).await?;
+        let analysis = self.download_bundle(result.bundle, &packed, &folder).await?;
         for (name, &file) in record.inputs.iter().filter(|(name, _)| is_plain_name(name)) {
             self.download(file, &folder.join(name)).await?;
         }
@@ -86,27 +95,36 @@ impl Client {
                 .at(&dir)?;
             drop(staging);
             run.dir = dir;
-            Ok(run)
+            Ok(Fetched { run, analysis })
         })
         .await
     }
 
-    /// Unpacks a bundle into `folder`, with its whole scenario. It overwrites the file `scratch`.
-    async fn download_bundle(&self, bundle: Hash, scratch: &Path, folder: &Path) -> Result<()> {
+    /// Unpacks a bundle into `folder`, with its whole scenario, and returns any analysis. It overwrites the file `scratch`.
+    async fn download_bundle(
+        &self,
+        bundle: Hash,
+        scratch: &Path,
+        folder: &Path,
+    ) -> Result<Option<Vec<u8>>> {
         self.download(bundle, scratch).await?;
         let (packed, dir) = (scratch.to_owned(), folder.to_owned());
         let unpack =
-            move || bundle::unpack(&packed, &dir).and_then(|()| bundle::take_shared_scenario(&dir));
-        let Some(SharedScenario { base, delta }) = run_blocking(unpack).await? else {
-            return Ok(());
-        };
+            move || Ok((bundle::unpack(&packed, &dir)?, bundle::take_shared_scenario(&dir)?));
+        let (analysis, shared) = run_blocking(unpack).await?;
+        let Some(SharedScenario { base, delta }) = shared else { return Ok(analysis) };
         self.download(base, scratch).await?;
         let path = folder.join(bundle::SCENARIO);
-        fs::write(&path, delta.apply(&fs::read(scratch).at(scratch)?)?).at(&path)
+        fs::write(&path, delta.apply(&fs::read(scratch).at(scratch)?)?).at(&path).map(|()| analysis)
     }
 
     /// Fetches each run to its folder, a few at a time.
     pub async fn fetch_all(&self, runs: &[(Hash, PathBuf)]) -> Result<Vec<Run>> {
+        self.fetch_each(runs).map_ok(|it| it.run).try_collect().await
+    }
+
+    /// Does as [`Self::fetch_all`], and keeps what the workers have worked out for a verdict.
+    pub async fn fetch_for_verdict(&self, runs: &[(Hash, PathBuf)]) -> Result<Vec<Fetched>> {
         self.fetch_each(runs).try_collect().await
     }
 
@@ -116,12 +134,12 @@ impl Client {
         use Kind::{MissingFile, NotFound, OtherBuild};
         let fetches = self.fetch_each(runs).map(|fetched| match fetched {
             Err(error) if !matches!(error.kind, MissingFile | NotFound | OtherBuild) => Err(error),
-            fetched => Ok(fetched),
+            fetched => Ok(fetched.map(|it| it.run)),
         });
         fetches.try_collect().await
     }
 
-    fn fetch_each(&self, runs: &[(Hash, PathBuf)]) -> impl Stream<Item = Result<Run>> {
+    fn fetch_each(&self, runs: &[(Hash, PathBuf)]) -> impl Stream<Item = Result<Fetched>> {
         let threads = (self.cores / runs.len().clamp(1, FETCHES_AT_ONCE)).max(1);
         let fetches = stream::iter(runs).map(move |(run, dir)| self.fetch_with(*run, dir, threads));
         fetches.buffered(FETCHES_AT_ONCE)
@@ -164,7 +182,8 @@ impl Client {
         // Reruns are stored apart, since they would make the same run look like another result.
         let path = run.dir.join(Reruns::FILE);
         let reruns = Reruns::are_in(&path).then(|| fs::read(&path)).transpose().at(&path)?;
-        let bundle = bundle::pack(run, |name| Reruns::are_in(&run.dir.join(name)), None, &packed)?;
+        let is_apart = |name: &str| Reruns::are_in(&run.dir.join(name));
+        let bundle = bundle::pack(run, is_apart, None, None, &packed)?;
         for path in bundle::left_out(&run.dir).at(&run.dir)? {
             tracing::warn!(
                 "warning: {} is not saved, since a result holds no folders, hidden files or names with a backslash",

@@ -74,7 +74,7 @@ pub(crate) fn read(
     }
     let dir = store.scratch_folder()?;
     let unpacked = bundle::unpack(&store.path(bundle), dir.path());
-    match unpacked.and_then(|()| record_of(store, bundle, dir.path(), others)) {
+    match unpacked.and_then(|_| record_of(store, bundle, dir.path(), others)) {
         Err(error) if error.kind == Kind::DiskFull => Err(error),
         record => Ok(record.map_err(|error| error.message)),
     }

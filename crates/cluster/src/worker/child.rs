@@ -11,7 +11,7 @@ use std::{fs, io, thread};
 use fabric_engine::{MemoryNeeds, Mesh, Placement, RunControl, SpareCores, serve_as_follower};
 use fabric_model::Census;
 use fabric_records::Run;
-use fabric_study::{InputFile, Job, MeasuredRun, PreparedRun, Recovery};
+use fabric_study::{InputFile, Job, MeasuredRun, PreparedRun, Recovery, encoded_analysis};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use tokio::sync::watch;
 
@@ -26,6 +26,8 @@ use crate::{Cause, ClusterFile, Hash, RunResult, bundle};
 
 /// A process stays for another run only after one that took less than this.
 const SHORT_RUN: Duration = Duration::from_secs(2);
+/// A client analyses a smaller run in less time than that would take to arrange.
+const MIN_MESSAGES_TO_ANALYSE: u64 = 10_000;
 const TELL_SHARE_EVERY: Duration = Duration::from_millis(200);
 
 /// What the worker changes while a task is under way.
@@ -192,7 +194,11 @@ impl Task {
         let is_left_out = |name: &str| {
             job.files.contains_key(name) || is_metrics_only && name != bundle::SCENARIO
         };
-        let bundle = bundle::pack(&run, is_left_out, self.job.shared.as_ref(), &dir.join(BUNDLE))?;
+        let is_large = run.summary.messages.total >= MIN_MESSAGES_TO_ANALYSE;
+        let schemes = self.job.job_options.schemes_compared.filter(|_| is_large);
+        let analysis = schemes.and_then(|schemes| encoded_analysis(&run, schemes));
+        let (shared, analysis) = (self.job.shared.as_ref(), analysis.as_deref());
+        let bundle = bundle::pack(&run, is_left_out, shared, analysis, &dir.join(BUNDLE))?;
         Ok(Report::Done(RunResult { is_metrics_only, ..RunResult::new(bundle, measured) }.into()))
     }
 

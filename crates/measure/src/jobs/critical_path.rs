@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use super::steps::{Operation, Packed, StepSample, decode, job_rank_and_end};
@@ -15,7 +16,7 @@ use super::{IterationTimeline, Kind};
 use crate::phrases::listed;
 
 /// What the critical path consists of, in the mean iteration. Its times add up to the iteration's.
-#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct CriticalPath {
     /// Computation, on whichever ranks the path goes through.
     pub compute_ns: f64,
@@ -35,7 +36,7 @@ pub struct CriticalPath {
 }
 
 /// One kind of communication on a [`CriticalPath`].
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct PathPart {
     /// The tag of its messages, such as `job-data`.
     pub tag: String,

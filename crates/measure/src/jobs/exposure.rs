@@ -1,5 +1,6 @@
 //! Divides each rank's time into computation, communication that is not hidden, and waiting.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_records::{IntervalUnion, OperationKind, OperationRow, RankClock, RankTotals};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
@@ -8,7 +9,7 @@ use super::steps::{Operation, StepSample};
 use super::survey::Interval;
 
 /// How one rank spends the mean iteration. The three times add up to the iteration's.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct RankTimes {
     /// The rank.
     pub rank: u32,

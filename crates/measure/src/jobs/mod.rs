@@ -19,8 +19,10 @@ mod timeline;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_records::{
-    Error, Load, LoadKind, LongTable, OperationKind, OperationRow, Row, Summary, is_plotted_rank,
+    Error, Load, LoadKind, LongTable, OperationKind, OperationRow, Row, Summary, encoding,
+    is_plotted_rank,
 };
 use itertools::{Itertools, izip};
 use rustc_hash::FxHashMap;
@@ -49,7 +51,7 @@ const METRICS: [Metric; 4] = [
 ];
 
 /// How the iterations of one job went.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct JobIterations {
     /// The job's tag, and its number if other jobs have that tag too.
     pub job: String,
@@ -70,11 +72,12 @@ pub struct JobIterations {
     pub spans_ns: Vec<(u64, u64)>,
     /// The job, as the run's summary describes it.
     #[serde(skip)]
+    #[borsh(serialize_with = "encoding::write_json", deserialize_with = "encoding::read_json")]
     pub load: Load,
 }
 
 /// A job's times, divided by its number of iterations.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct MeanIteration {
     /// From the job's start until its last rank ends.
     pub iteration_time_ns: f64,

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_records::OperationRow;
 
 use super::survey::{Activity, OperationId};
@@ -14,7 +15,7 @@ const MAX_STEPS_HELD: usize = 512;
 const ABSENT: u32 = u32::MAX;
 
 /// One rank's part in one collective, send, receive or write, from when all its ranks had begun it.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Step {
     /// The rank's host.
     pub host: u32,
@@ -27,7 +28,7 @@ pub struct Step {
 }
 
 /// A sample of steps, each with the time in the mean iteration that it stands for.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct StepSample(pub Vec<(Step, f64)>);
 
 impl StepSample {

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use super::Kind;
 use super::survey::{Interval, JobSurvey};
 
@@ -12,7 +14,7 @@ pub const BINS: usize = 400;
 const MAX_KINDS: u32 = 64;
 
 /// One row of a timeline.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Lane {
     /// The operations that decided the iteration's time.
     CriticalPath,
@@ -21,7 +23,7 @@ pub enum Lane {
 }
 
 /// What the critical path and some ranks do in a job's slowest iteration.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct IterationTimeline {
     /// Which iteration it is, from 0.
     pub iteration: u32,

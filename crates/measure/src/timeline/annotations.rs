@@ -1,5 +1,6 @@
 //! Faults, storms and deadlock cycles, which the plot of paused ports marks.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_records::{self as rows, Error, FaultKind, FaultRow, Records, Summary, WatchdogRow};
 use itertools::Itertools;
 use serde::Serialize;
@@ -10,7 +11,7 @@ use crate::units::Timestamp;
 /// Of faults, and again of watchdogs' reports, only the first are marked.
 const MAX_SHOWN: usize = 24;
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct Annotation {
     pub from_ns: u64,
     text: String,

@@ -1,5 +1,6 @@
 //! The throughput of each message of the victims, the controls, or other traffic on the side.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_records::{Error, Load, LoadKind, Outcome, Records, Sorted, Summary};
 use serde::Serialize;
 
@@ -12,7 +13,7 @@ const TAGS_SHOWN: usize = 3;
 const MAX_POINTS: usize = 300;
 const BUCKETS: usize = 60;
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct Bystanders {
     pub tag: String,
     /// How many messages make a bucket.

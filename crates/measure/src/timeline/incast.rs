@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_records::{Error, NodeName, NodeNames, Records, Summary};
 use itertools::Itertools;
 use serde::Serialize;
@@ -15,7 +16,7 @@ const MIN_PACKETS_PER_SENDER: f64 = 4.0;
 const MAX_INTERVALS: usize = 240;
 const SENDERS_SHOWN: usize = 8;
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct IncastRates {
     host: u32,
     host_name: NodeName,
@@ -28,7 +29,7 @@ pub struct IncastRates {
 }
 
 /// Rates in Gb/s, among the senders that had something outstanding for all of a time.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, BorshSerialize, BorshDeserialize)]
 struct RateInterval {
     from_ns: u64,
     until_ns: u64,

@@ -12,7 +12,8 @@ mod series;
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use fabric_records::{Error, NodeName, Records, Run, Summary, parallel};
+use borsh::{BorshDeserialize, BorshSerialize};
+use fabric_records::{Error, NodeName, Records, Run, Summary, encoding, parallel};
 use serde::Serialize;
 
 use annotations::Annotation;
@@ -24,13 +25,14 @@ use queues::Queues;
 pub use series::{Series, rounded};
 
 /// One run over time, cut down for plots.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct Timeline {
     start_ns: u64,
     end_ns: u64,
     #[serde(rename = "incidents")]
     annotations: Vec<Annotation>,
     /// How many ports are paused, for each tier that has any.
+    #[borsh(deserialize_with = "encoding::read_by_word")]
     paused_ports: Vec<(&'static str, Series)>,
     queues: Queues,
     /// The rates of an incast's senders, if the run has one.

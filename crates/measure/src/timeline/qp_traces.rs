@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_records::{Error, NodeName, QpTraceRow, Records, Summary};
 use itertools::Itertools;
 use serde::Serialize;
@@ -23,7 +24,7 @@ const MIN_IDLE_RATIO: u64 = 16;
 /// These variables count events, so they are drawn as a mark at each rise.
 const COUNTERS: [&str; 4] = ["cnps", "marked_acks", "losses", "trims"];
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct QpTrace {
     src: NodeName,
     dst: NodeName,

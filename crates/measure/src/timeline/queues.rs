@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_records::{Error, ExternalSorter, PauseRow, PortRow, Records, Summary, Tier};
 use itertools::Itertools;
 use serde::Serialize;
@@ -12,7 +13,7 @@ use super::{Series, pauses};
 const QUEUES_SHOWN: usize = 3;
 const MAX_POINTS: usize = 1_600;
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct Queues {
     /// Deepest first.
     hottest: Vec<Queue>,
@@ -24,7 +25,7 @@ pub struct Queues {
     pausing: Series,
 }
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, BorshSerialize, BorshDeserialize)]
 struct Queue {
     name: String,
     peak_bytes: u64,

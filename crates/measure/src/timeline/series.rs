@@ -3,10 +3,11 @@
 use std::cmp::{max_by, min_by};
 use std::collections::BTreeMap;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 /// Values over time.
-#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct Series {
     at_ns: Vec<u64>,
     values: Vec<f32>,

@@ -63,3 +63,20 @@ fn every_run_on_a_cluster_starts_and_ends_once_and_a_long_one_shows_its_figures_
     let stopped = [(0, RunStage::Started, 0), (0, RunStage::Interrupted, 0)];
     assert_eq!(*reports.lock().unwrap(), stopped);
 }
+
+#[test]
+fn a_worker_analyses_a_large_run_and_the_verdict_is_that_of_its_tables() {
+    let cluster = Cluster::with_workers(2);
+    let many = "--set reads.0.count=1500 --set reads.0.within=100ms --set reads.0.bytes=16KiB";
+    cluster.call(&format!("run scenario.toml {many} --seeds 2 --out o")).exits(0);
+    for run in cluster.runs() {
+        let (bundle, path) = (run.result.unwrap().bundle, cluster.test_dir.path("bundle"));
+        cluster.remote.wait(cluster.remote.client.download(bundle, &path)).unwrap();
+        assert!(std::fs::read(path).unwrap().windows(10).any(|it| it == b".analysis\0"));
+    }
+    let read = || ["o/verdict.json", "o/report.html"].map(|it| cluster.test_dir.path(it));
+    let read = || read().map(|path| std::fs::read_to_string(path).unwrap());
+    let from_analyses = read();
+    cluster.test_dir.call("report o").exits(0);
+    assert!(read() == from_analyses);
+}
