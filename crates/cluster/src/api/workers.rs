@@ -154,6 +154,8 @@ pub struct Room {
     pub lenders: Vec<Hash>,
     /// The runs that have ended here, and whose results are on their way.
     pub ending: Vec<Hash>,
+    /// Whether its last attempt crashed. It may be broken, so no run that is doing well elsewhere moves to it.
+    pub has_just_crashed: bool,
 }
 
 /// A run to do.

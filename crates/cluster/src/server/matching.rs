@@ -118,6 +118,7 @@ impl Mirror {
         let may_come = |turn: &Turn<'_>| {
             fits(turn)
                 && is_eligible(turn.run)
+                && (!room.has_just_crashed || self.is_stalled(turn.run))
                 && !room.held.contains(&turn.run)
                 && !self.is_too_small(turn.run, worker.memory_bytes)
         };

@@ -248,7 +248,7 @@ fn least_gain(move_seconds: f64) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::api::WorkerStatus;
+    use crate::api::{Room, WorkerStatus};
     use crate::server::queue::PendingRun;
 
     /// Gives a worker of speed 1 a run that has so much work behind it, and 100 left.
@@ -283,6 +283,19 @@ mod tests {
             run_for_a_fast_worker(&mirror).map(|run| mirror.paces.work_done(run))
         });
         assert_eq!(moves, [Some(0.0), None, Some(120.0)]);
+    }
+
+    #[test]
+    fn no_run_moves_to_a_worker_whose_last_attempt_crashed() {
+        let mut mirror = Mirror::default();
+        begin(&mut mirror, 0, 20.0, false);
+        let pace = WorkerPace { speed: 2.0, runs: Vec::new() };
+        let fast = WorkerStatus { threads: 1, pace, ..WorkerStatus::default() };
+        let moves = [true, false].map(|has_just_crashed| {
+            let room = Room { has_just_crashed, ..Room::default() };
+            mirror.find_work((0, 1), WorkerId(-1), &fast, &room).is_some()
+        });
+        assert_eq!(moves, [false, true]);
     }
 
     #[test]

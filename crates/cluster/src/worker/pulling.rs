@@ -122,6 +122,7 @@ impl Worker {
             too_large: self.memory().too_large(&sweeps, bytes),
             more_cores: self.cores.count().saturating_sub(1),
             lenders: Vec::new(),
+            has_just_crashed: self.crashes_in_a_row.load(Relaxed) > 0,
             ending: ending.filter(|(_, it)| !it.state.is_leaving()).map(|(id, _)| id.run).collect(),
         }
     }
