@@ -63,6 +63,8 @@ struct State {
     bytes_per_second: f64,
     has_stopped: bool,
     is_over: bool,
+    /// Whether a server has said that the attempt has ended, as when its heir waited no longer.
+    is_gone: bool,
 }
 
 /// How the servers have answered in one round.
@@ -88,6 +90,7 @@ impl Uploader {
             bytes_per_second: ASSUMED_RATE,
             has_stopped: false,
             is_over: false,
+            is_gone: false,
         };
         let (runtime, changed) = Default::default();
         let servers = Mutex::new((cluster, Vec::new()));
@@ -131,7 +134,8 @@ impl Uploader {
         Ok(())
     }
 
-    /// Waits for the copies of a run that has stopped. Returns whether any server has its newest checkpoint.
+    /// Waits for the copies of a run that has stopped. Returns false if it still has an attempt, and no server has its
+    /// newest checkpoint.
     pub fn finish(&self) -> bool {
         let must_copy = {
             let mut state = lock(&self.state);
@@ -142,7 +146,7 @@ impl Uploader {
         if must_copy {
             self.copy_until_done();
         }
-        self.wait_until_idle()
+        self.wait_until_idle() || lock(&self.state).is_gone
     }
 
     /// Returns whether any server has the newest checkpoint, once none is being copied.
@@ -209,11 +213,14 @@ impl Uploader {
                     round.copies += 1;
                     holders.push(server);
                     let mut state = lock(&self.state);
-                    state.stored = (published.clone(), Instant::now());
+                    (state.stored, state.is_gone) = ((published.clone(), Instant::now()), false);
                     self.report_transfer_time(&state);
                 }
                 Ok(false) => round.busy += 1,
-                Err(error) if error.kind == Kind::Gone => return Round::default(),
+                Err(error) if error.kind == Kind::Gone => {
+                    lock(&self.state).is_gone = true;
+                    return Round::default();
+                }
                 Err(error) => {
                     round.is_unavailable |= error.kind == Kind::Unavailable;
                     lock(&self.servers).1.sort_by_key(|it| *it == server);
