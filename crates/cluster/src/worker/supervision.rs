@@ -292,11 +292,8 @@ impl Worker {
                 }
                 Ok(Report::Freed(count)) => used = used.saturating_sub(count),
                 Ok(Report::MostlyWaiting) => (used, is_joining) = (0, false),
-                Ok(Report::StoppedUnsaved) if state.is_whole && !*self.is_stopping.borrow() => {
-                    state.keep();
-                    return Ok(None);
-                }
-                Ok(Report::HandedOn | Report::StoppedUnsaved) => return Err(state.handed_on()),
+                Ok(Report::StoppedUnsaved) => return self.keep_if_possible(state).map(|()| None),
+                Ok(Report::HandedOn) => return Err(state.handed_on()),
                 Ok(Report::Done(result)) => outcome = Some(Ok(Some(*result))),
                 Ok(Report::Failed(cause, reason)) => {
                     outcome = Some(Err(AttemptFailure(cause, reason)))
@@ -314,6 +311,15 @@ impl Worker {
         drop(process.reports);
         let ended = process.child.wait().await.at(dir.path())?;
         outcome.unwrap_or_else(|| Err(self.explain_end(ended, &process.log, state, held)))
+    }
+
+    /// A split run's followers have gone by now, and a worker that is stopping keeps nothing.
+    fn keep_if_possible(&self, state: &AttemptState) -> Result<(), AttemptFailure> {
+        if !state.is_whole || *self.is_stopping.borrow() {
+            return Err(state.handed_on());
+        }
+        state.keep();
+        Ok(())
     }
 
     fn kind_of_task(&self, state: &AttemptState, cores: &Cores) -> TaskKind {
