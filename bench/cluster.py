@@ -175,20 +175,24 @@ def overload():
 def runs_held_back() -> Iterator[None]:
     """Stops the workers' runs for all but 10 ms in a few seconds, so that one machine can hold a thousand.
     A run is left alone for its first 0.1 s of CPU time."""
-    workers, is_over = [it["pid"] for it in status()["workers"]], threading.Event()
+    workers, is_over = {it["pid"] for it in status()["workers"]}, threading.Event()
+
+    def tell(pids: list[int], how: signal.Signals) -> None:
+        """A run may have ended, and another process have its id by now. The open folder stays with one process."""
+        for pid in pids:
+            with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+                folder = os.open(f"/proc/{pid}", os.O_DIRECTORY)
+                stack.callback(os.close, folder)
+                with open(os.open("stat", os.O_RDONLY, dir_fd=folder)) as stat:
+                    fields = stat.read().rsplit(")", 1)[1].split()
+                is_ours = int(fields[1]) in workers and os.readlink("cwd", dir_fd=folder).startswith(os.getcwd())
+                if is_ours and int(fields[11]) + int(fields[12]) >= 0.1 * os.sysconf("SC_CLK_TCK"):
+                    signal.pidfd_send_signal(folder, how)
 
     def runs() -> Iterator[int]:
         for pid in workers:
             with contextlib.suppress(OSError):
-                for child in pathlib.Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
-                    ticks = pathlib.Path(f"/proc/{child}/stat").read_text().rsplit(")", 1)[1].split()[11:13]
-                    if sum(map(int, ticks)) >= 0.1 * os.sysconf("SC_CLK_TCK"):
-                        yield int(child)
-
-    def tell(pids: list[int], how: signal.Signals) -> None:
-        for pid in pids:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, how)
+                yield from map(int, pathlib.Path(f"/proc/{pid}/task/{pid}/children").read_text().split())
 
     def hold_back() -> None:
         for turn in itertools.cycle(range(20)):
@@ -207,7 +211,8 @@ def runs_held_back() -> Iterator[None]:
 
 
 def crowd() -> None:
-    """Shows what long runs on many workers cost the servers, and how long another owner's tiny run then takes."""
+    """Shows what long runs on many workers cost the servers, and how long another owner's tiny run then takes.
+    It needs a machine of its own."""
     print(f"up: {up():.1f} s")
     cluster = status()
     with runs_held_back():
