@@ -8,8 +8,9 @@ mod results;
 mod servers;
 mod submission;
 
-use std::sync::Arc;
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 pub use remote::Remote;
@@ -17,14 +18,15 @@ pub use results::Fetched;
 pub(crate) use results::upload_again;
 
 use backoff::Backoff;
+use fabric_records::ScratchFolder;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::ClusterFile;
 use crate::api::{Call, JobOptions, ShareMembers};
 use crate::error::{Error, Kind, Result};
 use crate::members::Members;
 use crate::server_client::ServerClient;
+use crate::{ClusterFile, Hash};
 
 /// Work resumes within 15 s of a fault, so a cluster that is silent for longer needs a person.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
@@ -44,6 +46,8 @@ pub struct Client {
     max_backoff: Duration,
     /// Wakes the calls that are backing off, when another has been answered.
     answered: Arc<Notify>,
+    /// The bundles that have been downloaded ahead of their fetches, each in a folder of its own.
+    downloaded: Arc<Mutex<HashMap<Hash, ScratchFolder>>>,
     /// How the jobs that it submits are to be run.
     pub job_options: JobOptions,
     /// Whether somebody is waiting for the batches that it submits, if they are small.
@@ -65,6 +69,7 @@ impl Client {
             retry_timeout: RETRY_TIMEOUT,
             max_backoff: MAX_BACKOFF,
             answered: Arc::default(),
+            downloaded: Arc::default(),
             job_options: JobOptions::default(),
             is_interactive: false,
             settings: String::new(),

@@ -225,6 +225,7 @@ impl Client {
     ) -> Result<Vec<Outcome>> {
         let (retrying, mut ended) = (self.with_retry_timeout(Duration::MAX), HashMap::new());
         let mut reporter = Reporter::new(outline, reused, self.is_interactive, watch);
+        let (new_bundles, to_download) = tokio::sync::mpsc::unbounded_channel();
         let follow = async {
             let (mut since, mut pending, mut said) = (0, HashSet::new(), Vec::new());
             loop {
@@ -252,7 +253,11 @@ impl Client {
                 let runs: Vec<_> = settled.iter().map(|&(run, _)| run).collect();
                 let records = retrying.read_records(&runs, true).await?;
                 for ((run, state), record) in settled.into_iter().zip(records) {
-                    pending.remove(&run);
+                    // A verdict will fetch the run, and the command is idle until the last has ended.
+                    if pending.remove(&run) && self.job_options.schemes_compared.is_some() {
+                        let result = record.as_ref().and_then(|it| it.result.as_ref());
+                        _ = result.map(|it| new_bundles.send(it.bundle));
+                    }
                     let outcome = outcome(state, record);
                     reporter.note(run, &outcome);
                     ended.insert(run, outcome);
@@ -270,6 +275,7 @@ impl Client {
         let followed = tokio::select! {
             followed = follow => followed.map_err(|error| while_waiting_for(sweep, error)),
             () = stopped(watch) => Ok::<_, crate::Error>(()),
+            never = self.download_ahead(to_download) => match never {},
         };
         reporter.finish();
         followed?;

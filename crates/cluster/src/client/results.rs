@@ -1,15 +1,18 @@
 //! Moving run folders to and from a cluster.
 
+use std::collections::HashMap;
+use std::convert::Infallible;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, MutexGuard};
 use std::{fs, io};
 
 use fabric_durable::STAGING_PREFIX;
 use fabric_engine::RunControl;
-use fabric_records::{Run, Summary, ensure_plain_folder};
+use fabric_records::{Run, ScratchFolder, Summary, ensure_plain_folder};
 use fabric_study::{BUILD, MeasuredRun, Reruns, remake};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::Client;
 use crate::api::{ListRuns, RequestId, RunPage, SaveRun, SharedScenario, VerifyRun, Versioned};
@@ -19,6 +22,8 @@ use crate::process::{local, run_blocking};
 use crate::{Hash, RunRecord, RunResult};
 
 const FETCHES_AT_ONCE: usize = 8;
+/// The name of a bundle that has yet to be unpacked.
+const BUNDLE: &str = "bundle";
 
 /// A run that has been fetched.
 pub struct Fetched {
@@ -68,7 +73,7 @@ impl Client {
         fabric_durable::create_dir_all(parent).at(parent)?;
         let staging =
             tempfile::Builder::new().prefix(STAGING_PREFIX).tempdir_in(parent).at(parent)?;
-        let (packed, folder) = (staging.path().join("bundle"), staging.path().join("run"));
+        let (packed, folder) = (staging.path().join(BUNDLE), staging.path().join("run"));
         fs::create_dir(&folder).at(&folder)?;
         let analysis = self.download_bundle(result.bundle, &packed, &folder).await?;
         for (name, &file) in record.inputs.iter().filter(|(name, _)| is_plain_name(name)) {
@@ -107,8 +112,12 @@ impl Client {
         scratch: &Path,
         folder: &Path,
     ) -> Result<Option<Vec<u8>>> {
-        self.download(bundle, scratch).await?;
-        let (packed, dir) = (scratch.to_owned(), folder.to_owned());
+        let downloaded = self.downloaded().remove(&bundle);
+        let packed = match &downloaded {
+            Some(folder) => folder.path().join(BUNDLE),
+            None => self.download(bundle, scratch).await.map(|()| scratch.to_owned())?,
+        };
+        let dir = folder.to_owned();
         let unpack =
             move || Ok((bundle::unpack(&packed, &dir)?, bundle::take_shared_scenario(&dir)?));
         let (analysis, shared) = run_blocking(unpack).await?;
@@ -116,6 +125,22 @@ impl Client {
         self.download(base, scratch).await?;
         let path = folder.join(bundle::SCENARIO);
         fs::write(&path, delta.apply(&fs::read(scratch).at(scratch)?)?).at(&path).map(|()| analysis)
+    }
+
+    /// Downloads `bundles` one after another, so that their fetches need not. One that fails is left to its fetch.
+    pub(super) async fn download_ahead(&self, mut bundles: UnboundedReceiver<Hash>) -> Infallible {
+        while let Some(bundle) = bundles.recv().await {
+            if let Ok(folder) = ScratchFolder::new()
+                && self.download(bundle, &folder.path().join(BUNDLE)).await.is_ok()
+            {
+                self.downloaded().insert(bundle, folder);
+            }
+        }
+        std::future::pending().await
+    }
+
+    fn downloaded(&self) -> MutexGuard<'_, HashMap<Hash, ScratchFolder>> {
+        self.downloaded.lock().expect("nothing panics while it is locked")
     }
 
     /// Fetches each run to its folder, a few at a time.
