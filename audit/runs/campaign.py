@@ -13,7 +13,13 @@ SCENARIOS = 96
 # Half of them each. With the first a message fails sooner; with the default a lasting fault has longer to do harm.
 GIVE_UP_AFTER = ["200ms", "1s"]
 PLACEMENTS = [("--threads", 2), ("--threads", 5), ("--processes", 2), ("--processes", 3), ("--processes", "per-node")]
-LATER_SCHEMES = ["rccc"]
+LATER_SCHEMES = ["rccc", "doca-rtt"]
+# Settings that were added later, each with the schemes that it is tried under. They get cases of their own too.
+LATER_SETTINGS = {
+    "fast-cnp": (["switch.fast_cnp.enabled=true", "switch.ecn.kmin=20kB"], ["dcqcn", "doca-rtt"]),
+    "cbfc": (["cbfc.enabled=true", "switch.queue_limit=none"], ["pfc-only", "dcqcn"]),
+}
+CASES_OF_A_SETTING = 4
 # Runs that must break a promise and say so. Without them, a model that cannot drop or freeze would pass.
 CONTROLS = {
     "too-little-headroom": ("incast", "switch.headroom=10kB", ["folders.no_overflow"]),
@@ -31,11 +37,21 @@ def audit(recorder, options):
 
     def drawn(number):
         choices = in_turn if number < first_later else LATER_SCHEMES
-        rng, case, scheme = random.Random(f"{options.seed}/{number}"), f"case-{number}", choices[number % len(choices)]
         give_up_after = GIVE_UP_AFTER[number % SCENARIOS * len(GIVE_UP_AFTER) // SCENARIOS]
-        scenario = scenarios.write(recorder.folder / case, rng, scheme, give_up_after)
-        run(recorder, case, [scenario, "--threads", 1], scheme, "reference", inputs=case)
-        run(recorder, case, [scenario, *rng.choice(PLACEMENTS)], scheme, "repeat")
+        draw_and_run(number, choices[number % len(choices)], give_up_after, [])
+
+    def with_setting(case: tuple[str, int]) -> None:
+        name, number = case
+        settings, choices = LATER_SETTINGS[name]
+        give_up_after = GIVE_UP_AFTER[number * len(GIVE_UP_AFTER) // CASES_OF_A_SETTING]
+        draw_and_run(f"{name}-{number}", choices[number % len(choices)], give_up_after, settings)
+
+    def draw_and_run(name: int | str, scheme: str, give_up_after: str, settings: list[str]) -> None:
+        rng, case = random.Random(f"{options.seed}/{name}"), f"case-{name}"
+        words = [scenarios.write(recorder.folder / case, rng, scheme, give_up_after)]
+        words += [word for setting in settings for word in ("--set", setting)]
+        run(recorder, case, [*words, "--threads", 1], scheme, "reference", inputs=case)
+        run(recorder, case, [*words, *rng.choice(PLACEMENTS)], scheme, "repeat")
         shutil.rmtree(recorder.folder / case / "repeat", ignore_errors=True)
 
     def control(case):
@@ -43,9 +59,11 @@ def audit(recorder, options):
         words = [scenario, "--scheme", "dcqcn", "--set", setting, "--threads", 1]
         run(recorder, case, words, "dcqcn", "reference", must_break=must_break)
 
-    print(f"  {first_later + len(later)} scenarios with faults", flush=True)
+    of_settings = [(name, number) for name in LATER_SETTINGS for number in range(CASES_OF_A_SETTING)]
+    print(f"  {first_later + len(later) + len(of_settings)} scenarios with faults", flush=True)
     side_by_side(control, CONTROLS, at_once=4)
     side_by_side(drawn, [*range(first_later), *later], at_once=4)
+    side_by_side(with_setting, of_settings, at_once=4)
 
 
 def run(recorder, case, words, scheme, role, inputs=None, must_break=None):

@@ -1,6 +1,7 @@
 """Writes the study's page. Its fixed text says what was run, and whatever it says of the outcome is worked out."""
 
 import statistics
+from collections.abc import Iterator
 
 from . import figures, findings, standings, study
 from .figures import capital, counted, listed
@@ -10,7 +11,7 @@ ADVISED = "kestrel-advised.toml"
 
 
 def write(results):
-    sections = [_opening, _pair, _schemes, _trimming, _answer, _assumptions, _method]
+    sections = [_opening, _pair, _schemes, _trimming, _features, _answer, _assumptions, _method]
     return "\n\n".join(block for section in sections for block in section(results) if block) + "\n"
 
 
@@ -149,6 +150,14 @@ def _trimming(results):
             f"Trimming needs {listed(trimmed['hardware']['needs'])}. These runs keep the buffer of a "
             f"{findings.chip(results)}; see [which switches are known to trim](schemes/hardware.md#settings)."
         )
+
+
+def _features(results: dict) -> Iterator[str]:
+    yield "## Newer switches"
+    yield "DCQCN with its default settings, on switches that [send CNPs themselves](fast-cnp.md) or [use credits](cbfc.md)."
+    usual = next((it for it in results["verdicts"]["pair"]["standings"] if it["scheme"] == "dcqcn"), None)
+    rows = [(capital(name), only(results, f"dcqcn with {name}")) for name in study.FEATURES]
+    yield _table(results, "With", [("Neither", usual), *rows])
 
 
 def _answer(results):

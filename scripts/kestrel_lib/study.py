@@ -17,7 +17,10 @@ PAIR = ["dcqcn", "hpcc"]
 TINY_READS = ["reads.bytes=1B"]
 
 # These keys turn on what docs/schemes/hardware.md lists as special hardware.
-OF_SPECIAL = ["routing.balance", "switch.trimming", "nic.path_selection", "nic.recovery", "nic.ack_priority"]
+OF_SPECIAL = [
+    *["routing.balance", "switch.trimming", "switch.fast_cnp"],
+    *["nic.path_selection", "nic.recovery", "nic.ack_priority"],
+]
 
 # Trimming needs selective repeat, and is meant for NSCC with spraying. Its rivals get the same NICs.
 TRANSPORT_SCHEME = "nscc"
@@ -25,6 +28,9 @@ TRANSPORT = ["nic.recovery=selective-repeat", "nic.path_selection=reps"]
 DROPS = ["priorities.lossless=[]"]
 TRIMMING = [*DROPS, "switch.trimming.enabled=true"]
 FABRICS = {"PFC": [], "trimming": TRIMMING, "drops": DROPS}
+
+# Features of newer switches, each of which is tried alone under DCQCN.
+FEATURES = {"fast CNP": ["switch.fast_cnp.enabled=true"], "credits in place of PFC": ["cbfc.enabled=true"]}
 
 
 @dataclasses.dataclass
@@ -161,6 +167,8 @@ def _run_scenario(program, base, schemes):
     comparisons = {"all schemes": (KESTREL, schemes, sets), "tiny reads": (KESTREL, PAIR, sets + TINY_READS)}
     for name, fabric in FABRICS.items():
         comparisons[f"fabric with {name}"] = (KESTREL, [TRANSPORT_SCHEME], sets + TRANSPORT + fabric)
+    for name, feature in FEATURES.items():
+        comparisons[f"dcqcn with {name}"] = (KESTREL, ["dcqcn"], sets + feature)
     for it in ASSUMPTIONS:
         if it.on_pair:
             comparisons[f"pair with {it.title}"] = (it.scenario, PAIR, base[it.scenario] + it.sets)

@@ -251,6 +251,12 @@ fn refuse_what_is_not_modelled(fabric: &Fabric) -> Result<(), Invalid> {
         ),
         (fabric.topology.cables().any(|it| it.loss > 0.0), "topology", "cables that have a `loss`"),
         (shares_cnp_timers, "nic.cnp_interval_scope", "one CNP interval for a whole port"),
+        (
+            fabric.fast_cnp_interval().is_some(),
+            "switch.fast_cnp.enabled",
+            "switches that send CNPs",
+        ),
+        (settings.uses_cbfc(), "cbfc.enabled", "credit-based flow control"),
         (has_watchdog(WatchdogAction::Drop), "watchdog.action", "a watchdog that drops packets"),
         (
             has_watchdog(WatchdogAction::Forward),

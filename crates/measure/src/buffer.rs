@@ -44,7 +44,9 @@ impl HeadroomTable {
     /// cell has the range. Of the cables of one kind of port, it shows the shortest and the longest.
     pub fn of(fabrics: &[&Fabric]) -> Self {
         let mut kinds = BTreeMap::<_, BTreeMap<Duration, PortGroup>>::new();
-        for fabric in fabrics.iter().filter(|it| !it.settings.priorities.lossless.is_empty()) {
+        let has_pfc =
+            |it: &Fabric| !it.settings.priorities.lossless.is_empty() && !it.settings.uses_cbfc();
+        for fabric in fabrics.iter().filter(|it| has_pfc(it)) {
             for switch in switches(fabric) {
                 let sizes = (fabric.headrooms(switch).into_iter())
                     .zip(fabric.headrooms_under(Headroom::Auto, switch));
@@ -175,10 +177,11 @@ pub fn buffer_division(fabric: &Fabric) -> Option<String> {
     (!slices.is_empty()).then(|| {
         let is_sliced = switches(fabric).any(|it| fabric.switch_settings(it).slices > 1);
         format!(
-            "each {} has {} of shared pool and {} of headroom",
+            "each {} has {} of shared pool and {} of {}",
             if is_sliced { "slice" } else { "switch" },
             span_of(slices.iter().map(|slice| slice.pool().0)),
             span_of(slices.iter().map(|slice| slice.headroom.0)),
+            if fabric.settings.uses_cbfc() { "memory for credits" } else { "headroom" },
         )
     })
 }

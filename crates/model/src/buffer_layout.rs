@@ -65,7 +65,18 @@ impl Fabric {
     /// Returns the headroom that each lossless priority has at each port of `switch`, by port. If
     /// headroom is shared, this is the most that each may take.
     pub fn headrooms(&self, switch: NodeId) -> Vec<Bytes> {
-        self.headrooms_under(self.switch_settings(switch).headroom, switch)
+        let rule = self.switch_settings(switch).headroom;
+        // Under CBFC only the watchdog's escape class has PFC, and it must never drop.
+        self.headrooms_under(if self.settings.uses_cbfc() { Headroom::Auto } else { rule }, switch)
+    }
+
+    /// Returns the memory that each lossless priority of each port of `switch` may take outside the shared pool and its
+    /// reserve. That is its headroom, or under CBFC the memory behind its credits.
+    pub(crate) fn memory_outside_pool(&self, switch: NodeId) -> Vec<Bytes> {
+        match self.settings.uses_cbfc() {
+            true => self.credit_limits(switch).into_iter().map(|it| it.memory).collect(),
+            false => self.headrooms(switch),
+        }
     }
 
     /// Returns what [`Self::headrooms`] would be if `switch.headroom` were this `rule`.
@@ -82,8 +93,25 @@ impl Fabric {
             .collect()
     }
 
-    /// Returns the layout of each slice of the buffer of `switch`.
+    /// Returns the layout of each slice of the buffer of `switch`. Under CBFC, the memory behind the credits counts
+    /// as headroom, and only lossy packets use the shared pool.
     pub fn buffer_layout(&self, switch: NodeId) -> Vec<SliceLayout> {
+        let mut slices = self.buffer_layout_for_pfc(switch);
+        if self.settings.uses_cbfc() {
+            for slice in &mut slices {
+                *slice = SliceLayout { size: slice.size, ports: slice.ports, ..Default::default() };
+            }
+            for (port, memory) in (0..).map(PortId).zip(self.memory_outside_pool(switch)) {
+                let slice = &mut slices[self.switch_settings(switch).slice_of(port)];
+                slice.headroom += memory * self.lossless_priority_count();
+                slice.headroom_limits = slice.headroom;
+            }
+        }
+        slices
+    }
+
+    /// Returns what [`Self::buffer_layout`] would be without CBFC.
+    pub fn buffer_layout_for_pfc(&self, switch: NodeId) -> Vec<SliceLayout> {
         let settings = self.switch_settings(switch);
         let size = Bytes(settings.buffer.0 / u64::from(settings.slices));
         let mut slices =
@@ -151,6 +179,12 @@ impl Fabric {
     /// feeds that queue and no other, and it ignores `switch.queue_limit`.
     pub fn max_queue_depth(&self, switch: NodeId) -> Bytes {
         let (settings, ports) = (self.switch_settings(switch), self.topology.ports(switch));
+        if self.settings.uses_cbfc() {
+            let credits = self.credit_limits(switch).into_iter().map(|it| it.credits);
+            let of_feeders = credits.clone().sum::<u64>() - credits.min().unwrap_or_default();
+            let frame = self.largest_frame();
+            return settings.in_cells(frame) * (of_feeders / self.settings.cbfc.cost(frame));
+        }
         let slices = self.buffer_layout(switch);
         if self.settings.priorities.lossless.is_empty() {
             // A lossy queue draws only on the slice of its own port.

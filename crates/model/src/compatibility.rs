@@ -12,8 +12,10 @@ use crate::units::Bytes;
 /// Refuses a combination of settings that cannot work. The one exception is a watchdog bound that
 /// may be lengthened for slow links, which is why `fabric` is mutable.
 pub(crate) fn check(fabric: &mut Fabric) -> Result<(), Invalid> {
+    check_cbfc(fabric)?;
     check_buffers(fabric)?;
     fit_watchdog(fabric)?;
+    check_fast_cnp(fabric)?;
     check_path_selection(fabric)?;
     check_paths(fabric)
 }
@@ -78,6 +80,11 @@ fn check_shared_pools(fabric: &Fabric, node: NodeId) -> Result<(), Invalid> {
         ),
     };
     Err(match switch.shared_headroom {
+        _ if fabric.settings.uses_cbfc() => Invalid::new(
+            &["cbfc.credits", "switch.buffer", "priorities.lossless"],
+            problem.replace("headroom and reserves", "memory behind the credits"),
+            "raise `switch.buffer`, or give a lower `cbfc.credits`",
+        ),
         Some(SharedHeadroom::Fixed(_) | SharedHeadroom::Percent(_)) => Invalid::new(
             &["switch.shared_headroom", "switch.buffer", "switch.reserve"],
             problem,
@@ -205,6 +212,49 @@ fn check_flowlet_gap(fabric: &Fabric) -> Result<(), Invalid> {
         format!("full packets are at least {spacing} apart, so each would be a flowlet of its own"),
         "raise `routing.flowlet_gap` above the round trip, or set `routing.balance` to \"spray\" \
          or \"adaptive-packet\"",
+    ))
+}
+
+/// Refuses credits that could never pay for a frame, and the settings that only PFC can keep lossless.
+fn check_cbfc(fabric: &Fabric) -> Result<(), Invalid> {
+    let Settings { cbfc, switch, nic, .. } = &fabric.settings;
+    if !fabric.settings.uses_cbfc() {
+        return Ok(());
+    }
+    let cost = cbfc.cost(fabric.largest_frame());
+    let is_enough = cbfc.credits.is_none_or(|it| u64::from(it) >= cost);
+    require(is_enough, "cbfc.credits", &format!("at least {cost}, which a full frame costs"))?;
+    if switch.queue_limit.is_some() {
+        return Err(Invalid::new(
+            &["switch.queue_limit", "cbfc.enabled"],
+            "a credit promises room before a packet's egress queue is known, so a queue cannot have a limit",
+            "set `switch.queue_limit` to \"none\", and limit the queues with `cbfc.credits`",
+        ));
+    }
+    if nic.acks_ignore_pause {
+        return Err(Invalid::new(
+            &["nic.acks_ignore_pause", "cbfc.enabled"],
+            "ACKs that are sent without credit would find no room",
+            "set `nic.acks_ignore_pause` to false",
+        ));
+    }
+    Ok(())
+}
+
+fn check_fast_cnp(fabric: &Fabric) -> Result<(), Invalid> {
+    let priority = fabric.settings.nic.cnp_priority;
+    if fabric.fast_cnp_interval().is_none()
+        || !fabric.settings.priorities.lossless.contains(priority)
+    {
+        return Ok(());
+    }
+    Err(Invalid::new(
+        &["switch.fast_cnp.enabled", "nic.cnp_priority", "priorities.lossless"],
+        format!(
+            "CNPs would use the lossless priority {priority}, but they arise inside a switch, where \
+             PFC has no sender to pause"
+        ),
+        "set `nic.cnp_priority` to a lossy priority",
     ))
 }
 

@@ -36,6 +36,12 @@ pub(crate) enum Control {
     Credit { priority: Priority, bytes: Bytes },
     /// Follows the last packet that was sent on a credit, and may ask for the next.
     CreditReturn { priority: Priority, still_wanted: Bytes },
+    /// CBFC's `CF_Update`: for some priorities, the count of credits up to which the peer may now spend.
+    /// After an outage, the peer trusts only one that `answers_reset`.
+    CreditsFreed { up_to: Vec<(Priority, u64)>, answers_reset: bool },
+    /// CBFC's `CC_Update`: for each lossless priority, all the credits that the sender has spent. It
+    /// `is_reset` if it follows a `Hello`.
+    CreditsSpent { spent: Vec<(Priority, u64)>, is_reset: bool },
 }
 
 /// A probe for PFC deadlock. It records a chain of paused queues, each of which waits for the next,

@@ -121,11 +121,20 @@ impl Fabric {
     /// Returns the hardware that the scheme and the settings need, and what of that the switch
     /// preset is not known to offer.
     pub fn hardware(&self) -> Hardware {
-        Hardware::of(self.scheme.hardware(), &self.settings).held_to_chip(
-            &self.settings,
+        let mut settings = self.settings.clone();
+        settings.switch.fast_cnp.enabled = self.fast_cnp_interval().is_some();
+        Hardware::of(self.scheme.hardware(), &settings).held_to_chip(
+            &settings,
             &self.topology,
             self.excess_capacity(),
         )
+    }
+
+    /// Returns the least time between a switch's CNPs to one QP, or `None` if switches send none. They
+    /// do not if the scheme has no use for them.
+    pub fn fast_cnp_interval(&self) -> Option<Duration> {
+        let (fast_cnp, of_receivers) = (&self.settings.switch.fast_cnp, self.needs.cnp_interval?);
+        fast_cnp.enabled.then(|| fast_cnp.interval.unwrap_or(of_receivers))
     }
 
     /// Says which switches, if any, have more or faster ports than their chips.

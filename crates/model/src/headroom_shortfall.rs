@@ -38,7 +38,8 @@ impl Fabric {
         let settings = self.switch_settings(switch);
         let is_automatic = settings.headroom == Headroom::Auto
             && settings.shared_headroom.is_none_or(SharedHeadroom::is_always_enough);
-        if is_automatic || self.settings.priorities.lossless.is_empty() {
+        if is_automatic || self.settings.uses_cbfc() || self.settings.priorities.lossless.is_empty()
+        {
             return Vec::new();
         }
         let (limits, worst_cases) =

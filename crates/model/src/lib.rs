@@ -84,7 +84,7 @@
 //! 3. What nodes report: [`tap`] (packet capture), [`fold`], [`tallied`] and [`record`].
 //! 4. The parts of a run's description: [`topology`], [`settings`], `latency`, [`hardware`] (what is
 //!    on sale), [`schemes`], [`ecn`], [`fault`], [`workload`], `path_lengths` and `round_trips`.
-//! 5. The whole description, and what is derived from it: `fabric`, `buffer_layout`,
+//! 5. The whole description, and what is derived from it: `fabric`, `credit_limits`, `buffer_layout`,
 //!    `headroom_shortfall`, `compatibility` (checks across settings), `experiment`, `census`,
 //!    `link_credit_sizes` and [`pause_bound`].
 //! 6. What switches and NICs share: `tally`, `context`, `device` (their common trait), [`ecmp`], `port`
@@ -99,6 +99,7 @@ mod census;
 mod compatibility;
 mod context;
 mod control;
+mod credit_limits;
 mod descriptor;
 mod device;
 pub mod ecmp;
@@ -153,6 +154,7 @@ pub mod workload;
 pub use buffer_layout::SliceLayout;
 pub use census::Census;
 pub use context::Outbox;
+pub use credit_limits::CreditLimit;
 pub use device::ProgressCounters;
 pub use experiment::Experiment;
 pub use fabric::{Fabric, InForce, PortGroup, SlowestLink, describe_ecn};

@@ -310,6 +310,11 @@ impl Arrival {
         matches!(self.frame, Frame::Pfc(_))
     }
 
+    /// Whether this is an update of CBFC's credits, which the next frame may follow sooner than it can any other.
+    pub fn is_credit_update(&self) -> bool {
+        matches!(&self.frame, Frame::Control(it) if matches!(**it, Control::CreditsFreed { .. }))
+    }
+
     /// Starts loading the contents of an out-of-band event into the CPU cache.
     #[inline]
     pub fn prefetch(&self) {
@@ -378,6 +383,29 @@ impl Packet {
     pub(crate) fn watched(&self) -> PrioritySet {
         let urgent = self.ext.as_ref().and_then(|ext| ext.urgent.as_ref());
         urgent.map(|it| it.watched).unwrap_or_default()
+    }
+
+    /// Returns an ordinary reply of this `kind` to this packet.
+    #[inline(always)]
+    pub(crate) fn reply(
+        &self,
+        kind: Kind,
+        offset: Bytes,
+        frame: Bytes,
+        priority: Priority,
+    ) -> Self {
+        Self {
+            kind,
+            src: self.dst,
+            dst: self.src,
+            offset,
+            frame_bytes: frame.0 as u16,
+            priority,
+            ttl: Self::INITIAL_TTL,
+            telemetry: None,
+            ext: self.ext_of_reply(),
+            ..*self
+        }
     }
 
     /// Returns the extension that an ordinary reply to this packet has: none, unless it is urgent.

@@ -424,7 +424,7 @@ pub struct PriorityTotals {
     pub peak_shared: Bytes,
     /// The most that a switch's priority group held in its headroom.
     pub peak_headroom: Bytes,
-    /// The CNPs that a NIC sent.
+    /// The CNPs that a NIC sent, or that a switch made because this port was congested.
     pub cnps_sent: u64,
     /// The CNPs that a NIC passed to a QP.
     pub cnps_handled: u64,

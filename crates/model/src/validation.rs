@@ -52,6 +52,14 @@ impl Arrival {
                     let is_escape = *priority == Priority::ESCAPE && !topology.is_host(self.node);
                     (is_lossless || is_escape) && *bytes <= Bytes::MAX_INPUT
                 }
+                Control::CreditsFreed { up_to: counts, .. }
+                | Control::CreditsSpent { spent: counts, .. } => {
+                    let lossless = fabric.settings.priorities.lossless;
+                    fabric.settings.uses_cbfc()
+                        && counts
+                            .iter()
+                            .all(|&(it, count)| lossless.contains(it) && count <= MAX_COUNTED)
+                }
                 Control::Probe(probe) => is_path(probe),
                 Control::Cycle(cycle) => is_path(cycle) && cycle.path[0].node == self.node,
                 Control::Lsa(advert) => (advert.lost.iter().chain([&advert.origin]))

@@ -649,7 +649,7 @@ tables! {
         peak_shared_bytes: u64,
         /// The most that a switch's priority group held in its headroom.
         peak_headroom_bytes: u64,
-        /// CNPs that a NIC sent.
+        /// CNPs that a NIC sent, or that a switch made because this port was congested.
         cnps_sent: u64,
         /// CNPs that a NIC passed to a queue pair.
         cnps_handled: u64,

@@ -71,6 +71,7 @@ pub(crate) fn scaled_down(experiment: Experiment, scale: u32) -> Result<Experime
         *size = Bytes(size.0 / u64::from(scale));
     }
     switch.ecn = switch.ecn.scaled(factor);
+    settings.cbfc.credits = settings.cbfc.credits.map(|it| it / scale);
     let traffic = Traffic { tags, loads, flows, steps, connected_pairs };
     let mut scaled = Experiment::new(topology, settings, scheme, traffic, seed)
         .map_err(|invalid| refusal(invalid.to_string()))?;

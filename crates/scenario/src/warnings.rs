@@ -372,6 +372,9 @@ fn kmin_out_of_reach(fabric: &Fabric, label: &str) -> Vec<Warning> {
     depths.sort_unstable();
     let outcome = match fabric.settings.priorities.lossless.is_empty() {
         true => "packets are dropped before any is marked",
+        false if fabric.settings.uses_cbfc() => {
+            "the senders run out of credits before any packet is marked"
+        }
         false => "PFC pauses the senders before any packet is marked",
     };
     let warning = |PortEcn { rate, kmin, .. }: PortEcn| {

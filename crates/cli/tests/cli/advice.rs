@@ -243,7 +243,8 @@ fn no_candidate_has_a_threshold_that_its_buffer_cannot_reach() {
 fn a_key_that_follows_another_is_listed_and_is_held_by_a_pin() {
     let test_dir = permutation("spines = 1, leaf_uplinks = 2", "750us", "");
     let flags = "--set routing.balance=spray --set nic.recovery=selective-repeat --fresh-seeds 2 \
-                 --vary switch.ecn.kmin=400kB,3.2MB --pin scheme,nic,pfc,priorities,switch.ecn.pmax";
+                 --vary switch.ecn.kmin=400kB,3.2MB \
+                 --pin scheme,nic,pfc,priorities,switch.fast_cnp,switch.ecn.pmax";
     let (advice, ended) = advise(&test_dir, flags);
     assert_eq!(sets(&advice), ["switch.ecn.kmin=3.2MB", "switch.ecn.kmax=12.8MB"]);
     ended.prints("moves `switch.ecn.kmax` from 1.6MB to 12.8MB");

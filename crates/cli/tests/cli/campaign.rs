@@ -41,6 +41,12 @@ fn random_faults_break_no_promise_under_rccc() {
     try_all(seeds("RCCC_SEEDS", 0..24), |seed| try_seed_under("RCCC_SEEDS", seed, &["rccc"]));
 }
 
+/// `DOCA_SEEDS=0..1000` tries other seeds.
+#[test]
+fn random_faults_break_no_promise_under_doca_rtt() {
+    try_all(seeds("DOCA_SEEDS", 0..24), |seed| try_seed_under("DOCA_SEEDS", seed, &["doca-rtt"]));
+}
+
 /// Tries the seeds side by side, and fails if any does. Returns how many met each trouble.
 pub fn try_all(
     seeds: Range<u64>,

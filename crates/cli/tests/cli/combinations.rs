@@ -17,7 +17,7 @@ use fabric_study::{PreparedRun, Recovery};
 
 use crate::campaign::{Troubles, needless_failures, troubles, try_all, try_on_test_dir};
 use crate::harness::TestDir;
-use crate::random_scenario::combined::write_combined;
+use crate::random_scenario::combined::{write_combined, write_with_cbfc, write_with_fast_cnp};
 use crate::random_scenario::incasts::write_trimmed_incast;
 use crate::random_scenario::rails::write_on_rails;
 use crate::random_scenario::seeds;
@@ -40,6 +40,19 @@ fn the_combinations_that_once_failed_still_pass() {
     }
 }
 
+/// `FAST_CNP_SEEDS=0..1000` tries other seeds.
+#[test]
+fn switches_that_send_cnps_keep_the_promises_and_their_result_across_placements() {
+    let try_seed = |seed| try_seed_of("FAST_CNP_SEEDS", seed, write_with_fast_cnp);
+    try_all(seeds("FAST_CNP_SEEDS", 0..20), try_seed);
+}
+
+/// `CBFC_SEEDS=0..1000` tries other seeds.
+#[test]
+fn credits_in_place_of_pfc_keep_the_promises_and_their_result_across_placements() {
+    try_all(seeds("CBFC_SEEDS", 0..30), |seed| try_seed_of("CBFC_SEEDS", seed, write_with_cbfc));
+}
+
 /// `WRITE_SEEDS=0..1000` tries other seeds.
 #[test]
 fn writes_and_checkpoints_keep_the_promises_and_their_result_across_placements() {
@@ -57,7 +70,7 @@ fn rails_and_planes_keep_the_promises_and_their_result_across_placements() {
 #[test]
 fn trimmed_incasts_deliver_every_message_however_the_headers_are_served() {
     let try_seed = |seed| try_seed_of("INCAST_SEEDS", seed, write_trimmed_incast);
-    try_all(seeds("INCAST_SEEDS", 0..39), try_seed);
+    try_all(seeds("INCAST_SEEDS", 0..42), try_seed);
 }
 
 fn try_seed(seed: u64) -> Option<Troubles> {

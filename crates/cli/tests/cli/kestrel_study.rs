@@ -34,6 +34,9 @@ fn the_study_ends_in_a_configuration_and_goes_on_where_it_stopped() {
     let questions = ["DCQCN against HPCC", "The other", "Lossless against", "The configuration"];
     let places = questions.map(|it| page.find(&format!("\n## {it}")).expect(it));
     assert!(places.is_sorted(), "{page}");
+    for row in ["`doca-rtt`", "| Fast CNP |", "| Credits in place of PFC |"] {
+        assert!(page.contains(row), "{row} in {page}");
+    }
     assert!(page.contains("seeds that had no part in choosing it"), "{page}");
     assert!(page.contains("not Kestrel's own scenario"), "{page}");
     assert!(!page.contains("could not be run"), "{page}");

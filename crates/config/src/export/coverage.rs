@@ -373,6 +373,10 @@ impl Facts<'_> {
             )
             .only_if(self.has_pfc),
             ("pfc", "expires" | "reaction") => ASSUMED.only_if(self.has_pfc),
+            ("cbfc", "enabled" | "credits" | "credit_size" | "packet_overhead" | "update_spacing" | "sync_period") => {
+                missing("No format turns on credit-based flow control, so these files configure PFC, which was not simulated.")
+                    .only_if(self.settings.uses_cbfc())
+            }
             ("telemetry", "header" | "sent_unit" | "queue_unit") => {
                 missing("No format turns on in-band telemetry.").only_if(self.fabric.needs.telemetry)
             }
@@ -388,6 +392,10 @@ impl Facts<'_> {
         }
         let switch = &self.settings.switch;
         Some(match key {
+            "fast_cnp.enabled" | "fast_cnp.interval" | "fast_cnp.delay" | "fast_cnp.receivers_too" => {
+                missing("No format makes a switch send CNPs, so only receivers will, and later.")
+                    .only_if(self.fabric.fast_cnp_interval().is_some())
+            }
             "preset" => ASSUMED.but_if(
                 !is_spectrum(switch),
                 &[Nvue],

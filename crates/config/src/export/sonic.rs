@@ -110,7 +110,7 @@ impl Patch<'_> {
     /// lossy packets, and limits the first at their ingress only and the second at their egress only.
     fn add_pools(&mut self, switch: NodeId) {
         let settings = self.settings;
-        let slices = self.fabric.buffer_layout(switch);
+        let slices = self.fabric.buffer_layout_for_pfc(switch);
         let shared: u64 = slices.iter().map(|slice| slice.pool().0).sum();
         let (mut size, whole) = (shared, settings.buffer.0);
         if settings.shared_headroom.is_some() && !self.lossless().is_empty() {

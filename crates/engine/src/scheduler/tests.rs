@@ -81,6 +81,7 @@ fn the_express_path_of_a_switch_agrees_with_its_general_path() {
     let lossless: &[&str] = &["dcqcn", "hpcc", "hpcc-pint", "pfc-only"];
     let trimmed = "priorities.lossless = []\nswitch.trimming.enabled = true\n\
                    nic = { recovery = 'selective-repeat', path_selection = 'reps' }";
+    let fast_cnp = "switch.fast_cnp.enabled = true\nswitch.ecn.kmin = '30kB'";
     for (schemes, settings) in [
         (lossless, "switch = { buffer = '3MB', cell = '254B', slices = 2, reserve = '9kB' }"),
         (&["dcqcn"], "switch.xoff = '40kB'\nnic.ack_priority = 5"),
@@ -89,6 +90,10 @@ fn the_express_path_of_a_switch_agrees_with_its_general_path() {
         (&["hpcc"], "routing.balance = 'adaptive-flowlet'"),
         (&["dcqcn"], "priorities.lossless = []\nswitch.buffer = '1MB'\nnic.rto = '200us'"),
         (&["nscc"], trimmed),
+        (lossless, "cbfc = { enabled = true, credits = 300 }\nswitch.cell = '254B'"),
+        (&["dcqcn"], &format!("{fast_cnp}\ncbfc.enabled = true")),
+        (&["dcqcn", "doca-rtt"], fast_cnp),
+        (&["dcqcn"], &format!("{fast_cnp}\n{trimmed}")),
         (
             &["hpcc"],
             "routing.reconvergence = '30us'\nnic.rto = '200us'\n\

@@ -7,12 +7,14 @@
 #![allow(dead_code)]
 
 mod bounds;
+mod cbfc;
 mod collectives;
 mod conformance;
 mod credit;
 mod deadlock;
 mod dependencies;
 mod failures;
+mod fast_cnp;
 mod faults;
 mod forgery;
 mod giving_up;

@@ -3,12 +3,14 @@
 mod ack_coalescing;
 mod adaptive;
 mod bounds;
+mod cbfc;
 mod collectives;
 mod conformance;
 mod credit;
 mod deadlock;
 mod dependencies;
 mod failures;
+mod fast_cnp;
 mod faults;
 mod forgery;
 mod giving_up;

@@ -33,6 +33,7 @@ fn every_scheme_is_traced_to_its_last_byte_without_changing_the_run() {
             "dcqcn" | "dcqcn-paper" | "dcqcn-window" | "dctcp" => "alpha",
             "hpcc" | "hpcc-pint" => "utilisation",
             "timely" => "rtt_gradient",
+            "doca-rtt" => "probe_rtt_ns",
             "swift" => "target_delay_ns",
             "powertcp" => "normalised_power",
             "nscc" => "average_queueing_delay_ns",

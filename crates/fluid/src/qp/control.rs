@@ -177,10 +177,18 @@ impl Control {
             }
         }
         if self.rtt_answer.0 <= middle {
-            let (at, rtt) = std::mem::replace(&mut self.rtt_answer, (NEVER, 0));
-            self.signal(at, CcEvent::Rtt(Duration::from_picos(rtt)), net);
+            self.answer_probe_by(middle, net);
         }
         self.tick_until(middle, net);
+    }
+
+    /// Answers the RTT probe that is under way, if there is one, at the `latest` by this time. A NIC that takes
+    /// the QP over gets no answer to it, and the scheme would wait for one.
+    pub(super) fn answer_probe_by(&mut self, latest: Picos, net: &Network<'_>) {
+        let (at, rtt) = std::mem::replace(&mut self.rtt_answer, (NEVER, 0));
+        if at != NEVER {
+            self.signal(at.min(latest), CcEvent::Rtt(Duration::from_picos(rtt)), net);
+        }
     }
 
     fn acknowledge(&mut self, acks: Acks, latest: Picos, random: &mut Random, net: &Network<'_>) {

@@ -80,4 +80,8 @@ fn what_is_not_modelled_is_refused_by_name() {
     let text = incast(2, 1000) + "faults = [{ kind = 'pause_storm', a = 0, at = '1us' }]";
     let refusal = Fluid::new(&experiment(&text, "dcqcn", &[])).err().unwrap();
     assert!(refusal.problem.contains("pause_storm"), "{refusal:?}");
+    for key in ["switch.fast_cnp.enabled", "cbfc.enabled"] {
+        let text = incast(2, 1000) + &format!("{key} = true");
+        assert_eq!(Fluid::new(&experiment(&text, "dcqcn", &[])).err().unwrap().keys, [key]);
+    }
 }

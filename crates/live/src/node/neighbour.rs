@@ -7,6 +7,7 @@ use std::time::Duration as WallTime;
 use fabric_model::Fabric;
 use fabric_model::ids::{NodeId, PortId};
 use fabric_model::packet::Arrival;
+use fabric_model::settings::CbfcSettings;
 use fabric_model::units::{Duration, Time};
 
 use super::credentials::Greeting;
@@ -158,8 +159,11 @@ impl Neighbour {
         if !(earliest..=latest).contains(&frame.at) {
             return Err(protocol_error("a frame's time is impossible"));
         }
-        let smallest = latency.serialisation(link.cable, fabric.settings.packet.smallest_frame());
-        session.next_frames[place] = frame.at - fixed + smallest;
+        let spacing = match frame.is_credit_update() {
+            true => link.cable.rate.byte_time().times(CbfcSettings::ORDERED_SET),
+            false => latency.serialisation(link.cable, fabric.settings.packet.smallest_frame()),
+        };
+        session.next_frames[place] = frame.at - fixed + spacing;
         self.inbox.push(frame);
         Ok(())
     }

@@ -4,7 +4,7 @@
 //! not listed may have the feature all the same, and no sentence here says that it lacks it.
 
 use super::Need;
-use super::features::{FLOWLETS, ROUTING_BY_PACKET, TRIMMING};
+use super::features::{FAST_CNP, FLOWLETS, ROUTING_BY_PACKET, TRIMMING};
 use crate::settings::{Settings, SwitchSettings};
 use crate::topology::{Tier, Topology};
 use crate::units::Rate;
@@ -20,7 +20,8 @@ struct ChipFeature {
     only_at: Option<&'static [Rate]>,
 }
 
-const CHIP_FEATURES: [ChipFeature; 3] = [
+const CHIP_FEATURES: [ChipFeature; 4] = [
+    ChipFeature { need: FAST_CNP, ability: "send CNPs", presets: &[], only_at: None },
     ChipFeature {
         need: FLOWLETS,
         ability: "balance flowlets",
@@ -106,6 +107,9 @@ impl ChipSupport {
             return Self::NotApplicable;
         };
         let ability = feature.ability;
+        if feature.presets.is_empty() {
+            return Self::NotKnown(format!("{chip} is not known to {ability}"));
+        }
         if !feature.presets.contains(&chip) {
             let others = feature.presets.join(" or ");
             return Self::NotKnown(format!("{chip} is not known to {ability}, but {others} is"));

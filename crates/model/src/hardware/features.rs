@@ -64,6 +64,29 @@ pub const TRIMMING: Need = Need {
     nics: &[NicFamily::UltraEthernet],
 };
 
+/// The need of `switch.fast_cnp.enabled`.
+pub const FAST_CNP: Need = Need {
+    needs: "switches that send CNPs",
+    availability: Availability::Special,
+    products: "Some of Huawei's CloudEngine switches and of Asterfusion's have fast CNP, for \
+               ordinary RoCEv2 NICs. We do not know their intervals or delays.",
+    source: "Huawei's CloudEngine V200R005C00 guide, \"Enabling the Fast CNP Function\", and \
+             Asterfusion's white paper on fast CNP",
+    evidence: Evidence::Vendor,
+    nics: NicFamily::ALL,
+};
+
+/// The need of `cbfc.enabled`.
+pub const CBFC: Need = Need {
+    needs: "credit-based flow control in switches and NICs",
+    availability: Availability::NotOnSale,
+    products: "Broadcom's Tomahawk Ultra has it, for scale-up fabrics. It is optional in Ultra \
+               Ethernet, and we could not confirm that any NIC ships with it.",
+    source: "press reports of Tomahawk Ultra's launch in July 2025, and SAI's proposal for CBFC",
+    evidence: Evidence::Unconfirmed,
+    nics: &[],
+};
+
 /// The need of a `nic.ack_priority` that is not the priority of the data.
 pub const ACK_PRIORITY: Need = Need {
     needs: "NICs that give ACKs a priority of their own",
@@ -97,12 +120,14 @@ pub const LOSSLESS_WATCHDOG: Need = Need {
 };
 
 /// Every need of a setting, with the settings that have it.
-pub const ALL: [(&str, Need); 7] = [
+pub const ALL: [(&str, Need); 9] = [
     ("`routing.balance` is `flowlet` or `adaptive-flowlet`", FLOWLETS),
     ("`routing.balance` is `spray` or `adaptive-packet`", ROUTING_BY_PACKET),
     ("`nic.recovery` is `selective-repeat`", SELECTIVE_REPEAT),
     ("`nic.path_selection` is not `fixed`", SPRAYING_BY_NICS),
     ("`switch.trimming.enabled` is true", TRIMMING),
+    ("`switch.fast_cnp.enabled` is true, and the scheme uses CNPs", FAST_CNP),
+    ("`cbfc.enabled` is true", CBFC),
     ("`nic.ack_priority` is set, unless to the only lossless priority", ACK_PRIORITY),
     ("`nic.timeout_action` is `probe`", LOSS_PROBES),
 ];
@@ -131,6 +156,8 @@ pub fn of(settings: &Settings) -> Vec<Need> {
         (settings.nic.recovery == Recovery::SelectiveRepeat).then_some(SELECTIVE_REPEAT),
         (settings.nic.path_selection != PathSelection::Fixed).then_some(SPRAYING_BY_NICS),
         settings.switch.trimming.enabled.then_some(TRIMMING),
+        settings.switch.fast_cnp.enabled.then_some(FAST_CNP),
+        settings.uses_cbfc().then_some(CBFC),
         settings.nic.ack_priority.is_some_and(is_apart).then_some(ACK_PRIORITY),
         (settings.nic.timeout_action == TimeoutAction::Probe).then_some(LOSS_PROBES),
     ];

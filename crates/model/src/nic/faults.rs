@@ -76,7 +76,9 @@ impl Nic {
     /// Discards everything that a host does not keep on its disk.
     fn crash(&mut self, cx: &mut Context<'_>) {
         while let Some((port, packet)) = self.rx_buffer.as_mut().and_then(|it| it.take(cx)) {
-            self.tx_ports[port.index()].link.set_pausing(packet.priority, false);
+            let link = &mut self.tx_ports[port.index()].link;
+            link.free_cbfc(packet.priority, packet.frame(), cx);
+            link.set_pausing(packet.priority, false);
             cx.record_drop(port, &packet, DropCause::CrashedOrCut);
         }
         for tx_port in &mut self.tx_ports {

@@ -99,7 +99,7 @@ pub(crate) struct Nic {
     /// `rx_buffer`, `grant_scheduler`, `throttle` or `delayed_replies` needs attention. Few packets
     /// affect those, so caching the minimum saves reading them all after each packet.
     next_slow_path_timer: Time,
-    /// Present if the NIC is ever a slow receiver, or has been frozen.
+    /// Present if the NIC is ever a slow receiver, has been frozen, or uses CBFC.
     rx_buffer: Option<Box<RxBuffer>>,
     /// Present if the scheme uses credit.
     grant_scheduler: Option<Box<GrantScheduler>>,
@@ -137,7 +137,8 @@ impl Nic {
             changes,
             pfc_timers: TimerQueue::default(),
             host_timer: Time::NEVER,
-            rx_buffer: is_slow.then(|| Box::new(RxBuffer::new(fabric, id))),
+            rx_buffer: (is_slow || fabric.settings.uses_cbfc())
+                .then(|| Box::new(RxBuffer::new(fabric, id))),
             grant_scheduler: GrantScheduler::new(fabric, id).map(Box::new),
             throttle: Throttle::new(fabric, id).map(Box::new),
             reassembler: None,
@@ -215,6 +216,7 @@ impl Nic {
             && rx_buffer.is_done_with_first(&self.receiver, cx)
             && let Some((port, packet)) = rx_buffer.take(cx)
         {
+            self.tx_ports[port.index()].link.free_cbfc(packet.priority, packet.frame(), cx);
             self.resume_or_give_link_credit(port, packet.priority, cx);
             self.handle_packet(port, packet, cx);
             return true;

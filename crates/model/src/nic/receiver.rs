@@ -534,18 +534,7 @@ fn reply(kind: Kind, data: &Packet, offset: Bytes, cx: &Context<'_>) -> Packet {
         Kind::Cnp => (settings.packet.cnp, settings.nic.cnp_priority),
         _ => (cx.fabric.ack_frame, settings.nic.ack_priority.unwrap_or(data.priority)),
     };
-    Packet {
-        kind,
-        src: data.dst,
-        dst: data.src,
-        offset,
-        frame_bytes: frame.0 as u16,
-        priority,
-        ttl: Packet::INITIAL_TTL,
-        telemetry: None,
-        ext: data.ext_of_reply(),
-        ..*data
-    }
+    data.reply(kind, offset, frame, priority)
 }
 
 #[cfg(test)]

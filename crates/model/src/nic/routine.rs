@@ -75,7 +75,8 @@ impl Nic {
         }
         if self.rx_buffer.is_some() || self.grant_scheduler.is_some() || self.throttle.is_some() {
             cold_path();
-            if self.throttle.is_some() {
+            // Under CBFC any packet may set a rare timer.
+            if self.throttle.is_some() || cx.fabric.settings.uses_cbfc() {
                 return false;
             }
             stretch.leave_entries();

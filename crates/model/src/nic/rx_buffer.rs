@@ -43,7 +43,8 @@ pub(super) struct RxBuffer {
 /// How much of the buffer one port uses, and how far it may exceed `nic.receive_buffer`.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 struct PortOccupancy {
-    /// Room for the packets of a lossless priority that arrive after an XOFF has been sent.
+    /// Room for the packets of a lossless priority that arrive after an XOFF has been sent. Under CBFC, it
+    /// is the rest of what the credits promise.
     headroom: Bytes,
     /// What a priority may hold beyond its headroom while the lossless watchdog gives its peer link
     /// credits.
@@ -56,12 +57,19 @@ struct PortOccupancy {
 
 impl RxBuffer {
     pub fn new(fabric: &Fabric, id: NodeId) -> Self {
-        let ports = fabric.topology.port_ids(id).map(|port| PortOccupancy {
-            headroom: Headroom::Auto.on(
+        let headroom = |port: PortId| {
+            if fabric.settings.uses_cbfc() {
+                let promised = fabric.credit_limits(id)[port.index()].memory;
+                return promised.saturating_sub(fabric.settings.nic.receive_buffer);
+            }
+            Headroom::Auto.on(
                 fabric.topology.incoming(id, port),
                 &fabric.settings_like(fabric.topology.ports(id)[port.index()].peer),
                 fabric.largest_frame(),
-            ),
+            )
+        };
+        let ports = fabric.topology.port_ids(id).map(|port| PortOccupancy {
+            headroom: headroom(port),
             watchdog_memory: LinkCreditSizes::at(id, port, fabric).watchdog_memory(),
             held: Default::default(),
             expedited: Default::default(),
@@ -133,7 +141,8 @@ impl RxBuffer {
         }
         *held += packet.frame();
         self.peak = self.peak.max(*held);
-        if *held > capacity {
+        link.hold_cbfc(packet.priority, packet.frame(), cx);
+        if !link.has_room_by_cbfc(packet.priority).unwrap_or(*held <= capacity) {
             link.set_pausing(packet.priority, true);
         }
         self.packets.push_back((port, packet));

@@ -108,7 +108,9 @@ impl Nic {
         let priority = data.priority;
         if data.is_marked && data.probe().is_none() {
             self.tx_ports[port.index()].link.count_marked(priority);
-            self.notify_congestion(port, &data, cx);
+            if !cx.fabric.settings.switch.fast_cnp.silences_receivers() {
+                self.notify_congestion(port, &data, cx);
+            }
         }
         let ReceiveOutcome { response, delivered, is_out_of_order } =
             self.receiver.receive(data, cx);

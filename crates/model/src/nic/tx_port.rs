@@ -27,7 +27,8 @@ pub(super) struct TxPort {
     pub link: Port,
     /// The queue of `usual_priority`.
     usual: TxQueue,
-    /// The priority of the last QP that had the port to itself.
+    /// The priority of the last QP that had the port to itself. The short paths for it do not look for control
+    /// frames after a packet, so under CBFC it is the escape class, which a NIC never sends.
     usual_priority: Priority,
     has_silences: bool,
     /// The packets of `usual_priority` that have arrived out of order, and that the link has yet to count.
@@ -39,7 +40,7 @@ pub(super) struct TxPort {
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 struct ColdState {
     /// The place of the usual priority is empty.
-    queues: [TxQueue; Priority::COUNT],
+    queues: [TxQueue; Priority::CLASSES],
     /// Only a NIC that sprays over several ports has any.
     silences: Silences,
     /// The ACKs and NAKs that go before all other packets and ignore PFC. It is empty unless
@@ -76,9 +77,9 @@ pub(super) enum NextToSend {
 impl TxPort {
     pub fn new(link: Port) -> Self {
         Self {
+            usual_priority: if link.has_cbfc() { Priority::ESCAPE } else { Priority::ROCE },
             link,
             usual: TxQueue::default(),
-            usual_priority: Priority::ROCE,
             has_silences: false,
             out_of_order: 0,
             cold: Box::default(),
@@ -107,7 +108,7 @@ impl TxPort {
 
     /// Makes `priority` the one whose queue is at hand. This affects only speed.
     fn make_usual(&mut self, priority: Priority) {
-        if priority != self.usual_priority {
+        if priority != self.usual_priority && !self.link.has_cbfc() {
             self.report_out_of_order();
             let queues = &mut self.cold.queues;
             std::mem::swap(&mut self.usual, &mut queues[self.usual_priority.index()]);

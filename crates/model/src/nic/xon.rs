@@ -84,7 +84,10 @@ impl Nic {
     /// `share` of the receive buffer. No link credit may be outstanding either, because its packets
     /// would come on top of those that the XON lets in.
     fn may_resume(&self, share: f64, port: PortId, priority: Priority, cx: &Context<'_>) -> bool {
-        self.rx_buffer.as_ref().is_some_and(|it| it.is_within(share, port, priority, cx))
-            && !self.tx_ports[port.index()].link.has_credit_outstanding(priority)
+        let link = &self.tx_ports[port.index()].link;
+        let is_within =
+            || self.rx_buffer.as_ref().is_some_and(|it| it.is_within(share, port, priority, cx));
+        link.has_room_by_cbfc(priority).unwrap_or_else(is_within)
+            && !link.has_credit_outstanding(priority)
     }
 }

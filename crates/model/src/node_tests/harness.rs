@@ -284,6 +284,8 @@ fn describe(frame: &Frame) -> String {
             Vec::from_iter(all("pause", it.pause).chain(all("resume", it.resume))).join("+")
         }
         Frame::Control(it) => match &**it {
+            Control::CreditsFreed { up_to, .. } => format!("freed{up_to:?}"),
+            Control::CreditsSpent { spent, .. } => format!("spent{spent:?}"),
             Control::Hello { is_answer: false } => "hello".to_owned(),
             Control::Hello { is_answer: true } => "hello-back".to_owned(),
             Control::Probe(probe) => format!("probe{:?}", nodes(probe)),

@@ -66,7 +66,7 @@ impl Port {
     /// on its way.
     #[inline(always)]
     pub fn is_arrival_intact(&self, now: Time) -> bool {
-        !self.has_had_outage || now >= self.cold.health.intact_from
+        !self.checks_arrivals || now >= self.cold.health.intact_from
     }
 
     /// Whether a packet that arrives `now` was already in this node's pipeline when its link went
@@ -154,6 +154,7 @@ impl Port {
     ) {
         match *control {
             Control::Hello { is_answer } => {
+                self.queue_report(true);
                 self.queue_pfc_frame(self.pausable(cx));
                 if !is_answer {
                     // The link may have been down only at the peer's end, in which case the peer
@@ -176,6 +177,10 @@ impl Port {
             Control::CreditReturn { priority, still_wanted } => {
                 self.receive_credit_return(priority, still_wanted);
             }
+            Control::CreditsFreed { ref up_to, answers_reset } => {
+                self.receive_update(up_to, answers_reset, timers, cx);
+            }
+            Control::CreditsSpent { ref spent, is_reset } => self.receive_report(spent, is_reset),
             _ => {}
         }
     }
@@ -249,7 +254,7 @@ impl Port {
             self.cold.health.pipeline_drains_at =
                 cx.now + cx.fabric.settings.receive_pipeline(link);
         }
-        self.has_had_outage = true;
+        self.checks_arrivals = true;
         self.cold.health.intact_from = Time::NEVER;
         self.has_control_frames = false;
         let cold = &mut *self.cold;
@@ -261,5 +266,8 @@ impl Port {
         cold.urgent_packets.clear();
         cold.watchdog = Default::default();
         cold.credits.forget_exchanges();
+        if let Some(cbfc) = &mut cold.cbfc {
+            cbfc.go_down();
+        }
     }
 }

@@ -263,8 +263,10 @@ impl Port {
         timers: &mut TimerQueue<PfcTimer>,
         cx: &Context<'_>,
     ) {
-        // Without an XOFF in force the request has crossed an XON, which has answered it.
-        if self.xoff_sent_at(priority).is_some() {
+        // Without an XOFF in force the request has crossed an XON, which has answered it. Under CBFC
+        // the peer stops by itself, perhaps before this port has been served and has noted that.
+        let is_stopped = self.has_cbfc_for(priority) && self.is_pausing(priority);
+        if is_stopped || self.xoff_sent_at(priority).is_some() {
             self.cold.credits.get_mut(priority).requested = bytes;
             self.answer_request_later(priority, timers, cx);
         }

@@ -1,10 +1,11 @@
 //! One end of a link. Switches and NICs use the same [`Port`].
 //!
-//! A port serialises frames onto its link, chooses which priority goes next, and runs PFC and the
+//! A port serialises frames onto its link, chooses which priority goes next, and runs PFC or CBFC and the
 //! per-port part of the PFC watchdog. The queues belong to the device that owns the port, which
 //! tells the port which priorities have something to send.
 
 mod by_priority;
+mod cbfc;
 mod counters;
 mod deadlines;
 mod header_shaper;
@@ -72,8 +73,8 @@ pub(crate) struct Port {
     urgent: PrioritySet,
     /// Whether a PFC frame, a control frame or an urgent packet is waiting to be sent.
     has_control_frames: bool,
-    /// Whether the link has ever been down. Until then every arrival is intact.
-    has_had_outage: bool,
+    /// Whether the link has ever been down, or uses CBFC. Otherwise an arrival need only be counted.
+    checks_arrivals: bool,
     /// Whether the packet that is about to be sent was chosen over another priority, and must be
     /// charged to the weighted scheduler or to the shaper of trimmed packets.
     is_contended: bool,
@@ -98,6 +99,8 @@ struct ColdState {
     controls: VecDeque<Control>,
     urgent_packets: VecDeque<Box<Packet>>,
     pfc: pfc::State,
+    /// Present if the link uses CBFC.
+    cbfc: Option<Box<cbfc::Cbfc>>,
     health: health::Health,
     watchdog: watchdog::WatchdogState,
     credits: link_credit::LinkCredits,
@@ -129,7 +132,7 @@ impl Port {
             pausing: PrioritySet::EMPTY,
             urgent: PrioritySet::EMPTY,
             has_control_frames: false,
-            has_had_outage: false,
+            checks_arrivals: fabric.settings.uses_cbfc(),
             has_used_bypass: false,
             is_contended: false,
             usual_priority: Priority::ROCE,
@@ -140,6 +143,7 @@ impl Port {
                 rate_changes,
                 peer_rate_changes,
                 has_host,
+                cbfc: cbfc::Cbfc::new(back.peer, id, fabric).map(Box::new),
                 ..ColdState::default()
             }),
         };
@@ -148,7 +152,7 @@ impl Port {
     }
 
     /// Whether the port is *plain* for a `class` of packets. It is so for the ordinary packets of its usual priority, while
-    /// its link is sound and of a usual rate, nothing is paused in either direction, and the watchdog is idle.
+    /// its link is sound, of a usual rate and without CBFC, nothing is paused in either direction, and the watchdog is idle.
     /// Such a packet is only counted as it arrives, and only counted and timed as it leaves.
     #[inline(always)]
     pub fn is_plain_for(&self, class: Class) -> bool {
@@ -184,7 +188,7 @@ impl Port {
 
     fn plain_class(&self) -> Class {
         let is_plain = self.blocked.or(self.refused).or(self.pausing).or(self.urgent).is_empty()
-            && !self.has_had_outage
+            && !self.checks_arrivals
             && self.exact_byte_time.is_some()
             && self.usual_priority != Priority::ESCAPE;
         if is_plain { Class::ordinary(self.usual_priority) } else { Class::NONE }
@@ -240,7 +244,8 @@ impl Port {
         !self.cold.has_host
     }
 
-    /// Sends a PFC frame, a control frame or an urgent packet if one waits, and says whether it did.
+    /// Sends a PFC frame, a control frame or an urgent packet if one waits, and says whether the port has had
+    /// its turn. Under CBFC it may only have set timers.
     /// The port must be idle.
     #[inline(always)]
     pub fn send_control_frame(
@@ -257,6 +262,22 @@ impl Port {
         timers: &mut TimerQueue<PfcTimer>,
         cx: &mut Context<'_>,
     ) -> bool {
+        if !self.has_cbfc() || self.serve_cbfc(timers, cx) {
+            self.send_first_control_frame(timers, cx);
+        }
+        let cold = &self.cold;
+        let is_waiting = |cbfc: &cbfc::Cbfc| cbfc.needs_service() || !cold.pfc_to_send.is_empty();
+        self.has_control_frames = !(cold.controls.is_empty() && cold.urgent_packets.is_empty())
+            || cold.cbfc.as_deref().is_some_and(is_waiting);
+        true
+    }
+
+    #[inline(always)]
+    fn send_first_control_frame(
+        &mut self,
+        timers: &mut TimerQueue<PfcTimer>,
+        cx: &mut Context<'_>,
+    ) {
         if !self.cold.pfc_to_send.is_empty() {
             self.send_pfc(timers, cx);
         } else if let Some(control) = self.cold.controls.pop_front() {
@@ -269,9 +290,6 @@ impl Port {
         } else if let Some(packet) = self.cold.urgent_packets.pop_front() {
             self.transmit(packet, cx);
         }
-        self.has_control_frames =
-            !(self.cold.controls.is_empty() && self.cold.urgent_packets.is_empty());
-        true
     }
 
     /// Returns the time for which the device must set a timer to send the port's next frame, unless
@@ -425,6 +443,9 @@ impl Port {
         if self.urgent.contains(priority) {
             self.spend_credit(priority, on_wire);
         }
+        if self.checks_arrivals && self.has_cbfc() {
+            self.spend_cbfc(priority, packet.header.frame(), cx);
+        }
         let at = self.serialise(packet.header.frame(), cx) + self.delay;
         self.deliver(packet, at, cx);
     }
@@ -511,14 +532,16 @@ impl Port {
         true
     }
 
-    /// Whether [`Self::accept_packet`] would accept any packet that arrives `now`.
+    /// Whether [`Self::accept_packet`] would accept any packet that arrives `now`, and only count it.
     #[inline(always)]
     pub fn accepts_every_arrival(&self, now: Time) -> bool {
-        self.is_arrival_intact(now) && self.refused.is_empty()
+        (!self.checks_arrivals || (self.is_arrival_intact(now) && !self.has_cbfc()))
+            && self.refused.is_empty()
     }
 
     #[cold]
     fn accept_packet_in_trouble(&mut self, packet: &Packet, cx: &mut Context<'_>) -> bool {
+        self.receive_on_cbfc(packet.priority, packet.frame(), cx);
         let is_link_working = self.is_arrival_intact(cx.now) && self.is_usable();
         if !is_link_working && !self.was_in_pipeline_at_outage(cx.now) {
             cx.record_drop(self.cold.id, packet, DropCause::CrashedOrCut);

@@ -64,7 +64,7 @@ impl State {
         for priority in PrioritySet::ALL.iter() {
             let Pauses { pfc_frames_sent, pfc_frames_received, paused, resumes, .. } =
                 self.pauses[priority];
-            if pfc_frames_sent + pfc_frames_received > 0 {
+            if pfc_frames_sent + pfc_frames_received + resumes > 0 || paused > Duration::ZERO {
                 let totals = PriorityTotals::find_or_add(all, priority);
                 *totals = PriorityTotals {
                     pfc_frames_sent,
@@ -209,13 +209,17 @@ impl Port {
             Action::EndTimedXon => self.end_timed_xon(priority),
             Action::CheckCredit => self.check_credit(priority, timers, cx),
             Action::CheckCycle => self.check_cycle(priority, timers, cx),
+            Action::WaitForCredits => self.wait_for_credits(priority, timers, cx),
+            Action::UpdateCredits => self.queue_deferred_updates(),
+            Action::SyncCredits => self.queue_report(false),
             Action::AnswerRequest => return Some(WatchdogRequest::AnswerCreditRequest),
         }
         None
     }
 
-    /// Stops `priority`, now that the reaction time has passed since the peer's XOFF arrived.
-    fn obey_xoff(
+    /// Stops `priority` and begins its pause.
+    #[inline(always)]
+    pub(super) fn stop(
         &mut self,
         priority: Priority,
         timers: &mut TimerQueue<PfcTimer>,
@@ -229,6 +233,16 @@ impl Port {
             self.request_credit(priority);
         }
         self.begin_pause(priority, timers, cx);
+    }
+
+    /// Stops `priority`, now that the reaction time has passed since the peer's XOFF arrived.
+    fn obey_xoff(
+        &mut self,
+        priority: Priority,
+        timers: &mut TimerQueue<PfcTimer>,
+        cx: &Context<'_>,
+    ) {
+        self.stop(priority, timers, cx);
         if cx.fabric.settings.pfc.expires {
             let at = self.deadline(cx.now, |link| link.pause_hold_time().unwrap_or_default(), cx);
             self.cold.pfc.pauses[priority].expires_at = at;
@@ -237,7 +251,7 @@ impl Port {
     }
 
     /// Lets `priority` send again, because of an XON or because the XOFF has expired.
-    fn obey_xon(&mut self, priority: Priority, cx: &mut Context<'_>) {
+    pub(super) fn obey_xon(&mut self, priority: Priority, cx: &mut Context<'_>) {
         if self.cold.pfc.paused_by_peer.contains(priority) {
             self.cold.pfc.pauses[priority].xon_received_at = cx.now;
             self.cold.pfc.pauses[priority].resumes += 1;

@@ -44,6 +44,12 @@ pub(super) enum Action {
     AnswerRequest,
     /// See [`Port::check_cycle`].
     CheckCycle,
+    /// See [`Port::wait_for_credits`].
+    WaitForCredits,
+    /// See [`Port::queue_deferred_updates`].
+    UpdateCredits,
+    /// See [`Port::queue_report`].
+    SyncCredits,
 }
 
 /// What the watchdog of a port asks the port's device to do.

@@ -281,6 +281,7 @@ impl Port {
     }
 
     /// Starts or stops timing this port's pauses of its peer, now that `frame` is being sent.
+    #[inline(always)]
     pub(super) fn note_pfc_sent(
         &mut self,
         frame: PfcFrame,

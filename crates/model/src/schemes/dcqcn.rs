@@ -184,16 +184,18 @@ impl Scheme for Dcqcn {
     const SUMMARY: &'static str = "DCQCN as NVIDIA describes it: ECN marks, CNPs, no window";
     const CAVEAT: Option<&'static str> = Some(
         "The firmware is closed, so this follows NVIDIA's description of its parameters. It \
-              agrees with real NICs only in direction.",
+              agrees with real NICs only in direction. Recent ones default to ZTR-RTT instead.",
     );
     // Tuning tries only values that a real NIC accepts: whole microseconds, Mb/s and 1024ths.
     const HARDWARE: Need = Need {
         needs: "RoCEv2 NICs and switches that mark ECN",
         availability: Availability::Standard,
-        products: "NVIDIA's NICs have run this variant since ConnectX-4. Intel's E810 and AMD's \
-                   Pollara 400 have a DCQCN of their own.",
-        source: "NVIDIA's description of DCQCN's parameters, the README of Intel's irdma driver, \
-                 and AMD's guide UG1801",
+        products: "NVIDIA's NICs have offered this variant since ConnectX-4. But NVIDIA now calls \
+                   ZTR-RTT its default, whose law is not public, and Spectrum-X turns DCQCN off. \
+                   Intel's E810 and AMD's Pollara 400 have a DCQCN of their own.",
+        source: "NVIDIA's description of DCQCN's parameters, its overview of ZTR-RTT 1.0 and the \
+                 Spectrum-X profiles of its NIC configuration operator, the README of Intel's irdma \
+                 driver, and AMD's guide UG1801",
         evidence: Evidence::Vendor,
         nics: NicFamily::ALL,
     };
@@ -220,11 +222,9 @@ impl Scheme for Dcqcn {
     }
 
     fn needs(&self, _: Duration) -> Needs {
-        // The thresholds in common use at 100 Gb/s, from the HPCC paper.
-        let marking = EcnDefaults { min: Bytes(400_000), max: Bytes(1_600_000), probability: 0.2 };
         let cnp_interval = self.sends_cnps.then_some(self.cnp_interval);
         let ack_every = Some(AckEvery::ROCE);
-        Needs { marking: Some(marking), cnp_interval, ack_every, ..Needs::default() }
+        Needs { marking: Some(EcnDefaults::ROCE), cnp_interval, ack_every, ..Needs::default() }
     }
 
     fn start(&self, path: &Path) -> State {

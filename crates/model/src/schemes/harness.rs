@@ -50,6 +50,11 @@ impl SchemeHarness {
         self
     }
 
+    /// Sends a packet, and returns whether an RTT probe follows it.
+    pub fn sends_with_probe(&mut self) -> bool {
+        self.deliver(CcEvent::Sent(self.path.packet)).state.take_rtt_request()
+    }
+
     /// Checks the pace, to within a kilobit a second.
     #[track_caller]
     pub fn expect_gbps(&self, expected: f64) {

@@ -71,6 +71,15 @@ pub trait Scheme {
         false
     }
 
+    /// Returns whether the scheme has asked for an RTT probe since the last call. The NIC asks after
+    /// [`Self::on_sent`], unless [`Self::ignores_sent`] then holds, and sends the probe behind that packet.
+    fn take_rtt_request(state: &mut Self::State) -> bool {
+        false
+    }
+
+    /// Called when an RTT probe is answered after this `rtt`. A probe or its answer can be lost.
+    fn on_rtt(&self, state: &mut Self::State, path: &Path, now: Time, rtt: Duration) {}
+
     /// Called when a NAK or a retransmission timeout shows that a packet was lost.
     fn on_loss(&self, state: &mut Self::State, path: &Path, now: Time) {}
 
@@ -237,7 +246,7 @@ pub struct Needs {
 
 impl Needs {
     /// Returns whether a sender stops or slows down when its ACKs are late. Schemes that make do
-    /// with the rare ACKs of a RoCE NIC have no window and measure no delay.
+    /// with the rare ACKs of a RoCE NIC have no window and measure no delay with them.
     pub fn depends_on_prompt_acks(&self) -> bool {
         self.ack_every != Some(AckEvery::ROCE)
     }
@@ -299,6 +308,9 @@ pub struct EcnDefaults {
 }
 
 impl EcnDefaults {
+    /// The thresholds in common use with RoCE NICs, from the HPCC paper.
+    const ROCE: Self = Self { min: Bytes(400_000), max: Bytes(1_600_000), probability: 0.2 };
+
     /// Returns Ultra Ethernet's thresholds: marking rises from none at a fifth of the
     /// bandwidth-delay product to all at four fifths.
     fn ultra_ethernet(base_rtt: Duration) -> Self {
@@ -324,7 +336,7 @@ pub enum CcEvent<'a> {
     Trim(&'a Trim),
     /// See [`Scheme::on_tick`].
     Tick,
-    /// The answer to an RTT probe, with its round trip. Only a [`plugin`] can ask for one.
+    /// See [`Scheme::on_rtt`].
     Rtt(Duration),
 }
 
@@ -342,4 +354,5 @@ registry::register! {
     credit::Credit,
     rccc::Rccc,
     pfc_only::PfcOnly,
+    doca_rtt::DocaRtt,
 }

@@ -27,7 +27,10 @@ macro_rules! register {
             /// asks after [`CcEvent::Sent`], and reports the probe's answer as [`CcEvent::Rtt`].
             #[inline(always)]
             pub fn take_rtt_request(&mut self) -> bool {
-                if let Self::Plugin(state) = self { state.take_rtt_request() } else { false }
+                match self {
+                    $(Self::$scheme(state) => <$module::$scheme>::take_rtt_request(state),)*
+                    Self::Plugin(state) => state.take_rtt_request(),
+                }
             }
         }
 
@@ -198,7 +201,7 @@ macro_rules! register {
                             CcEvent::Loss => scheme.on_loss(state, path, now),
                             CcEvent::Trim(trim) => scheme.on_trim(state, path, now, trim),
                             CcEvent::Tick => scheme.on_tick(state, path, now),
-                            CcEvent::Rtt(_) => {}
+                            CcEvent::Rtt(rtt) => scheme.on_rtt(state, path, now, rtt),
                         }
                         (scheme.send_limits(state, path), scheme.ignores_sent(state))
                     })*

@@ -6,8 +6,10 @@
 //! read.
 
 mod ack_every;
+mod cbfc;
 mod ecn;
 mod engine;
+mod fast_cnp;
 mod headroom;
 mod host_list;
 mod nccl;
@@ -28,8 +30,10 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 pub use ack_every::AckEvery;
+pub use cbfc::CbfcSettings;
 pub use ecn::{EcnAtRate, EcnSettings};
 pub use engine::{Coverage, Engine, FluidSteps};
+pub use fast_cnp::FastCnpSettings;
 pub use headroom::Headroom;
 pub(crate) use headroom::{
     SharesOfRate, arrivals_within, beyond_an_xoff, round_trip_of_pause, round_trip_of_pause_at,
@@ -89,6 +93,8 @@ pub struct Settings {
     pub priorities: PrioritySettings,
     /// Priority flow control (PFC, IEEE 802.1Qbb).
     pub pfc: PfcSettings,
+    /// Credit-based flow control (CBFC), in place of PFC.
+    pub cbfc: CbfcSettings,
     /// A switch's shared buffer, its PFC thresholds and its ECN marking.
     pub switch: SwitchSettings,
     /// How switches choose among equal-cost paths, and how soon they route around a failure.
@@ -227,6 +233,11 @@ impl Settings {
         sending + self.receive_pipeline(link)
     }
 
+    /// Returns whether links use credits in place of PFC. Without a lossless priority they use neither.
+    pub fn uses_cbfc(&self) -> bool {
+        self.cbfc.enabled && !self.priorities.lossless.is_empty()
+    }
+
     /// Returns whether switches trim the data of this `priority`. Data that shares the queue of
     /// trimmed packets is not trimmed, because its own headers would keep it out of that queue.
     pub fn trims(&self, priority: Priority) -> bool {
@@ -264,6 +275,7 @@ impl Settings {
         self.telemetry.validate()?;
         self.priorities.validate()?;
         self.pfc.validate()?;
+        self.cbfc.validate()?;
         self.switch.validate()?;
         self.switch.validate_own_tables()?;
         self.routing.validate()?;

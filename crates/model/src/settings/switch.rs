@@ -9,7 +9,9 @@ use std::collections::BTreeMap;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{EcnSettings, Headroom, SharedHeadroom, TierSettings, TrimmingSettings};
+use super::{
+    EcnSettings, FastCnpSettings, Headroom, SharedHeadroom, TierSettings, TrimmingSettings,
+};
 use crate::descriptor::Header;
 use crate::ids::PortId;
 use crate::invalid::{Invalid, require, require_latency};
@@ -98,6 +100,8 @@ pub struct SwitchSettings {
     /// default, whose depths are in proportion to a port's speed. `describe` shows the values in
     /// force.
     pub ecn: EcnSettings,
+    /// Fast CNP, by which a congested switch notifies senders itself.
+    pub fast_cnp: FastCnpSettings,
     /// Packet trimming, which takes the place of dropping on lossy priorities.
     pub trimming: TrimmingSettings,
     /// The chip, buffer and thresholds of the switches that have hosts, where they differ from `[switch]`.
@@ -143,6 +147,7 @@ impl Default for SwitchSettings {
             lossy_alpha: 1.0,
             cell: Bytes(1),
             ecn: EcnSettings::default(),
+            fast_cnp: FastCnpSettings::default(),
             trimming: TrimmingSettings::default(),
             leaf: None,
             spine: None,
@@ -201,6 +206,7 @@ impl SwitchSettings {
         require(lossy_alpha > 0.0 && lossy_alpha.is_finite(), "switch.lossy_alpha", "above 0")?;
         require((1..=Self::MAX_SLICES).contains(&self.slices), "switch.slices", "1 to 16")?;
         require((1..=4096).contains(&self.cell.0), "switch.cell", "1B to 4KiB")?;
+        self.fast_cnp.validate()?;
         self.trimming.validate()?;
         self.ecn.validate()
     }

@@ -8,8 +8,20 @@ use super::port_priority_table::{PgId, QueueId};
 use super::queues::QueuedPacket;
 use crate::context::Context;
 use crate::descriptor::Descriptor;
-use crate::ids::{PortId, Priority};
+use crate::fabric::Fabric;
+use crate::ids::{NodeId, PortId, Priority};
 use crate::units::Bytes;
+
+/// Returns how deep a packet may make a queue of switch `id` without meeting its limit or causing a CNP.
+pub(super) fn max_plain_depth(fabric: &Fabric, id: NodeId) -> Bytes {
+    let settings = fabric.switch_settings(id);
+    match fabric.fast_cnp_interval() {
+        // The express path has only one test of depth, so it cannot look for both CNPs and trims.
+        Some(_) if settings.trimming.enabled => Bytes::ZERO,
+        Some(_) => settings.queue_limit.into_iter().fold(fabric.ecn.lowest_kmin, Bytes::min),
+        None => settings.queue_limit.unwrap_or(Bytes(u64::MAX)),
+    }
+}
 
 impl Switch {
     /// Admits a packet to the buffer and queues it, or drops it. This may pause the ingress port's
@@ -26,7 +38,7 @@ impl Switch {
         let (priority, size) = (packet.header.priority(), self.cells.taken_by(packet.header));
         let queue = self.queues.get_mut((egress, priority));
         let depth = queue.bytes();
-        let admission = if settings.queue_limit.is_some_and(|limit| depth + size > limit) {
+        let admission = if depth + size > self.max_plain_depth {
             Admission::Refused
         } else if cx.fabric.settings.priorities.lossless.contains(priority) {
             if self.pausing_pgs > 0 && self.ports[ingress.index()].is_pausing(priority) {
@@ -88,7 +100,7 @@ impl Switch {
         admission != Admission::Refused
     }
 
-    /// Does as [`Self::enqueue`], for a packet that may need headroom, cause a pause, or find no room.
+    /// Does as [`Self::enqueue`], for a packet that may need headroom, cause a pause or a CNP, or find no room.
     #[inline(never)]
     fn enqueue_near_limits(
         &mut self,
@@ -105,6 +117,9 @@ impl Switch {
             && priority != Priority::ESCAPE;
         if is_full {
             self.queue_monitor.observe_full(egress, cx.now);
+        }
+        if self.fast_cnp.is_some() {
+            self.consider_cnp(egress, &packet, depth, cx);
         }
 
         let is_lossless = cx.is_lossless(priority);

@@ -20,15 +20,19 @@ impl Switch {
         route: Route,
         cx: &mut Context<'_>,
     ) {
-        if self.ports[ingress.index()].accept_descriptor(&packet, cx) {
+        let link = &mut self.ports[ingress.index()];
+        if !link.accepts_every_arrival(cx.now) && link.has_cbfc() {
+            self.forward_with_cbfc(ingress, packet, route, cx);
+        } else if link.accept_descriptor(&packet, cx) {
             packet.header.count_hop();
-            self.forward_accepted(ingress, packet, route, cx);
+            self.forward_accepted::<false>(ingress, packet, route, cx);
         }
     }
 
     /// Goes on from [`Self::forward`], once the ingress port has counted the packet and its TTL is one less.
+    /// Under `CBFC`, sending may leave the egress port with more to do.
     #[inline(never)]
-    pub(super) fn forward_accepted(
+    pub(super) fn forward_accepted<const CBFC: bool>(
         &mut self,
         ingress: PortId,
         packet: Descriptor,
@@ -64,6 +68,25 @@ impl Switch {
             return self.forward_urgent(ingress, egress, packet, cx);
         }
 
+        if CBFC && self.ports[ingress.index()].has_cbfc_for(priority) {
+            self.enqueue_with_cbfc(ingress, egress, packet, cx);
+        } else {
+            self.send_or_enqueue(ingress, egress, packet, cx);
+        }
+        if CBFC {
+            self.serve(egress, cx);
+        }
+    }
+
+    #[inline(always)]
+    fn send_or_enqueue(
+        &mut self,
+        ingress: PortId,
+        egress: PortId,
+        packet: Descriptor,
+        cx: &mut Context<'_>,
+    ) {
+        let (header, priority) = (packet.header, packet.header.priority());
         if self.ports[egress.index()].is_idle(cx.now) {
             if self.has_queue_limit {
                 let first_bit = cx.now - self.ports[ingress.index()].time_for(header.frame(), cx);

@@ -193,7 +193,7 @@ impl Switch {
             match self.forward_express(header.priority(), batch, end_rank, cx) {
                 Stop::Accepted(packet) => {
                     let (key, route) = (batch.keys[batch.next - 1], batch.routes[batch.next - 1]);
-                    self.forward_accepted(key.port(), packet, route, cx);
+                    self.forward_accepted::<false>(key.port(), packet, route, cx);
                 }
                 Stop::AtPeak(pg) => self.keep_peaks_exact(pg, cx),
                 Stop::Done => {}

@@ -154,7 +154,7 @@ impl SharedBuffer {
                 port_allowance: layout.port_allowance,
             }),
         }));
-        let headroom_limits = fabric.headrooms(id);
+        let headroom_limits = fabric.memory_outside_pool(id);
         let pgs = fabric.topology.port_ids(id).map(|port| {
             let slice = settings.slice_of(port);
             let shares_headroom = slices[slice].headroom_pool.is_some();
@@ -264,6 +264,18 @@ impl SharedBuffer {
         let fits = self.find_headroom(ingress, size);
         if fits {
             self.pgs[ingress].over_limit_bytes += size;
+            self.observe_headroom(ingress);
+            self.hold(size);
+        }
+        fits
+    }
+
+    /// Charges a packet to the memory behind its PG's credits, which under CBFC takes the place of the headroom.
+    /// Returns false if that is full.
+    pub fn admit_to_own_memory(&mut self, ingress: PgId, size: Bytes) -> bool {
+        let fits = self.find_headroom(ingress, size);
+        if fits {
+            self.pgs[ingress].headroom_bytes += size;
             self.observe_headroom(ingress);
             self.hold(size);
         }

@@ -21,7 +21,7 @@ use super::pause_release::unexpedite;
 use super::port_priority_table::{PgId, QueueId};
 use super::queues::{Popped, QueuedPacket};
 use crate::context::Context;
-use crate::descriptor::Descriptor;
+use crate::descriptor::{Descriptor, Header};
 use crate::device::Device;
 use crate::ids::{PortId, Priority, PrioritySet};
 use crate::packet::Packet;
@@ -188,8 +188,9 @@ impl Switch {
             PrioritySet::EMPTY,
         );
         link.backlog = link.backlog.without(emptied);
+        let header = packet.header;
         self.transmitter.send(packet, (egress, link), depth, cx);
-        self.release((ingress, charged_to), egress, size, cx);
+        self.release((ingress, charged_to), egress, (header, size), cx);
         if is_over_limit {
             self.move_within_limit(queue, cx);
         }
@@ -207,12 +208,21 @@ impl Switch {
 
     /// Frees the memory of a packet that has left its queue at `egress`, which may resume its PG's peer.
     #[inline(always)]
-    pub(super) fn release(&mut self, pg: PgId, egress: PortId, size: Bytes, cx: &mut Context<'_>) {
+    pub(super) fn release(
+        &mut self,
+        pg: PgId,
+        egress: PortId,
+        (header, size): (Header, Bytes),
+        cx: &mut Context<'_>,
+    ) {
         let settings = cx.fabric.switch_settings(cx.node);
         if cx.is_lossless(pg.1) {
             self.buffer.release(pg, size, cx.now, settings);
             if self.pausing_pgs > 0 {
-                self.resume_if_drained(pg, cx);
+                match self.has_cbfc {
+                    true => self.return_credits(pg, header.frame(), cx),
+                    false => self.resume_if_drained(pg, cx),
+                }
             }
         } else {
             self.buffer.release_lossy((egress, pg.1), size, cx.now, settings);
@@ -242,10 +252,11 @@ impl Switch {
         cx: &mut Context<'_>,
     ) {
         let link = &mut self.ports[port.index()];
-        if !is_held
-            && self.buffer.may_resume(pg, cx.fabric.switch_settings(cx.node))
-            && !link.has_credit_outstanding(priority)
-        {
+        let has_drained = match self.has_cbfc && link.has_cbfc_for(priority) {
+            true => link.has_room_by_cbfc(priority) == Some(true),
+            false => self.buffer.may_resume(pg, cx.fabric.switch_settings(cx.node)),
+        };
+        if !is_held && has_drained && !link.has_credit_outstanding(priority) {
             self.buffer.return_borrowed(pg);
             link.set_pausing(priority, false);
             self.pausing_pgs -= 1;

@@ -95,12 +95,18 @@ impl EcnAndInt {
     #[cold]
     #[inline(never)]
     fn marks(&self, port: PortId, sent: Bytes, depth: Bytes) -> bool {
+        self.is_congested(port, depth, || self.marking_draws.unit(port.0.into(), sent.0))
+    }
+
+    /// Returns whether a queue of this `depth` at `port` is to be signalled. Between Kmin and Kmax, that takes a `draw`.
+    #[inline(always)]
+    pub fn is_congested(&self, port: PortId, depth: Bytes, draw: impl FnOnce() -> f64) -> bool {
         let Some(ecn) = self.thresholds[port.index()].filter(|it| depth > it.kmin) else {
             return false;
         };
         let ramp = (ecn.kmax - ecn.kmin).as_f64();
         let excess = (depth - ecn.kmin).as_f64();
-        excess > ramp || self.marking_draws.unit(port.0.into(), sent.0) * ramp < ecn.pmax * excess
+        excess > ramp || draw() * ramp < ecn.pmax * excess
     }
 
     /// Adds this `hop` to a packet's INT header.

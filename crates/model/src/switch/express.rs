@@ -52,7 +52,7 @@ struct Express<'a, 'cx, const LOSSLESS: bool, const STAMPS: bool> {
     class: Class,
     gap: Bytes,
     cells: Cells,
-    queue_limit: Bytes,
+    max_plain_depth: Bytes,
     has_queue_limit: bool,
     listing: Listing<'a>,
     buffer: BufferLane<'a>,
@@ -186,7 +186,7 @@ impl<'a, 'cx, const LOSSLESS: bool, const STAMPS: bool> Express<'a, 'cx, LOSSLES
             class: Class::ordinary(priority),
             gap: cx.fabric.settings.packet.gap,
             cells: switch.cells,
-            queue_limit: settings.queue_limit.unwrap_or(Bytes(u64::MAX)),
+            max_plain_depth: switch.max_plain_depth,
             has_queue_limit: switch.has_queue_limit,
             listing,
             buffer: switch.buffer.lane(priority, ports.len(), settings),
@@ -194,7 +194,7 @@ impl<'a, 'cx, const LOSSLESS: bool, const STAMPS: bool> Express<'a, 'cx, LOSSLES
             transmitter: &mut switch.transmitter,
             monitor: &mut switch.queue_monitor,
             path_log: switch.path_log.as_deref_mut(),
-            trimmer: switch.trimmer.as_deref(),
+            trimmer: switch.trimmer.as_deref().filter(|_| switch.fast_cnp.is_none()),
             router: &switch.router,
             balancer: &mut switch.load_balancer,
             cx,
@@ -292,7 +292,7 @@ impl<'a, 'cx, const LOSSLESS: bool, const STAMPS: bool> Express<'a, 'cx, LOSSLES
             Some(trimmer) if !LOSSLESS => {
                 trimmer.max_depth(self.priority, header.is_data(), egress)
             }
-            _ => self.queue_limit,
+            _ => self.max_plain_depth,
         };
         if depth.0 + size.0 > limit.0 {
             Admission::Refused

@@ -28,6 +28,9 @@ impl Switch {
                 // and the pipeline are left to reset.
                 FaultEvent::Crash => {
                     self.router.crash();
+                    if let Some(fast_cnp) = &mut self.fast_cnp {
+                        fast_cnp.crash();
+                    }
                     self.load_balancer.forget_groups();
                     for port in &mut self.ports {
                         port.lose_pipeline();
@@ -76,7 +79,9 @@ impl Switch {
             Control::Alive
             | Control::KeepalivesStopped
             | Control::CreditRequest { .. }
-            | Control::Credit { .. } => {}
+            | Control::Credit { .. }
+            | Control::CreditsFreed { .. }
+            | Control::CreditsSpent { .. } => {}
         }
         self.serve(port, cx);
     }
@@ -180,7 +185,7 @@ impl Switch {
     ) {
         cx.record_drop(port, &queued.packet, cause);
         let size = queued.size(cx.fabric.switch_settings(cx.node));
-        self.release((queued.ingress, queued.charged_to), port, size, cx);
+        self.release((queued.ingress, queued.charged_to), port, (queued.packet.header, size), cx);
     }
 
     /// Takes all packets out of a queue. They stay charged to their PGs, but no longer as over the

@@ -52,7 +52,8 @@ impl Switch {
         let pausing =
             |link: &Port| PrioritySet::ALL.iter().filter(|&it| link.is_pausing(it)).count();
         invariant!(
-            self.links().map(pausing).sum::<usize>() == self.pausing_pgs as usize,
+            self.links().map(pausing).sum::<usize>() + usize::from(self.has_cbfc)
+                == self.pausing_pgs as usize,
             "it is wrong about how many of its PGs are pausing"
         );
         invariant!(
@@ -88,13 +89,19 @@ impl Switch {
                 == fabric.settings.switch.trimming.enabled.then_some(true),
             "its trimming thresholds are not those of its ports"
         );
+        invariant!(
+            self.fast_cnp.as_ref().map(|it| it.fits(ports))
+                == fabric.fast_cnp_interval().map(|_| true),
+            "its own CNPs do not fit its ports"
+        );
         invariant!(self.path_log.iter().all(|log| log.fits(ports)), "its path log does not fit");
         self.buffer.check_structure(fabric, id)?;
         self.queues.check_sums(ports, fabric.switch_settings(id))?;
         invariant!(
             self.schedule.is_consistent(&self.ports)
                 && self.pfc_timers.is_consistent()
-                && self.changes.is_consistent(),
+                && self.changes.is_consistent()
+                && self.rare_timer == self.next_rare_timer(),
             "its timers are out of order"
         );
         for port in self.pfc_timers.iter().map(|timer| timer.port) {

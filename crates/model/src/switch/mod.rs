@@ -6,7 +6,8 @@
 //! which may send XOFF, and it waits in one of the egress `queues` (`admission`). As its first bit
 //! leaves, `ecn_and_int` marks it, and its memory is freed, which may send XON (`departures`). A lossy
 //! packet that finds no room is dropped, or cut to its headers (`trimming`). An `urgent` packet
-//! bypasses the buffer and the queues.
+//! bypasses the buffer and the queues. Under `fast_cnp`, a packet that joins a deep queue may cause a CNP.
+//! Under `cbfc`, credits take the place of XOFF and XON.
 //!
 //! That is the general path, which takes any packet. A switch orders and routes a whole window's packets at once
 //! (`batch`), and most of them then take the `express` path, which does the same where nothing notable happens.
@@ -21,10 +22,12 @@ mod admission;
 mod arrivals;
 mod batch;
 mod buffer;
+mod cbfc;
 mod departures;
 mod ecn_and_int;
 mod express;
 mod failures;
+mod fast_cnp;
 mod invariants;
 mod load_balancer;
 mod load_meter;
@@ -66,6 +69,7 @@ pub use batch::SwitchScratch;
 use buffer::SharedBuffer;
 use departures::Transmitter;
 use ecn_and_int::EcnAndInt;
+use fast_cnp::FastCnp;
 use load_balancer::LoadBalancer;
 use path_log::PathLog;
 use queue_monitor::QueueMonitor;
@@ -89,10 +93,18 @@ pub(crate) struct Switch {
     path_log: Option<Box<PathLog>>,
     xoff_log: xoff_log::XoffLog,
     schedule: Schedule,
-    /// How many PGs are pausing their peers.
+    /// How many PGs are pausing their peers, and one more under CBFC. Unless it is zero, a departure may have to
+    /// tell a peer.
     pausing_pgs: u32,
+    has_cbfc: bool,
     pfc_timers: TimerQueue<PfcTimer>,
     changes: TimerQueue<FaultEvent>,
+    /// When the next of the `changes` or of the switch's own CNPs is due. Most switches have neither.
+    rare_timer: Time,
+    /// Present if switches send CNPs.
+    fast_cnp: Option<Box<FastCnp>>,
+    /// A packet that takes its queue beyond this depth needs [`Self::enqueue_near_limits`].
+    max_plain_depth: Bytes,
     probe_cache: Box<watchdog::ProbeCache>,
     /// Present if switches trim packets.
     trimmer: Option<Box<Trimmer>>,
@@ -118,6 +130,12 @@ impl Switch {
             .zip(attachments)
             .map(|(port, attachment)| Port::new(port, attachment, fabric));
         let key = crate::ecmp::key_of(id, fabric.seed);
+        let (mut schedule, has_cbfc) =
+            (Schedule::new(attachments.len()), fabric.settings.uses_cbfc());
+        if has_cbfc {
+            schedule.make_timed(&[], Time::ZERO);
+        }
+        let changes = fault::changes(&fabric.faults, id, &fabric.topology);
         Self {
             ports: ports.collect(),
             transmitter: Transmitter { ecn_and_int: EcnAndInt::new(fabric, id), transmissions: 0 },
@@ -129,10 +147,14 @@ impl Switch {
             queue_monitor: QueueMonitor::new(attachments.len()),
             path_log: PathLog::new(fabric, id),
             xoff_log: xoff_log::XoffLog::default(),
-            schedule: Schedule::new(attachments.len()),
-            pausing_pgs: 0,
+            schedule,
+            pausing_pgs: has_cbfc.into(),
+            has_cbfc,
             pfc_timers: TimerQueue::default(),
-            changes: fault::changes(&fabric.faults, id, &fabric.topology),
+            rare_timer: changes.next_time(),
+            changes,
+            fast_cnp: FastCnp::new(fabric, id).map(Box::new),
+            max_plain_depth: admission::max_plain_depth(fabric, id),
             probe_cache: Box::default(),
             trimmer: Trimmer::new(fabric, id).map(Box::new),
             has_used_credits: false,
@@ -140,6 +162,27 @@ impl Switch {
             has_queue_limit: fabric.settings.switch.queue_limit.is_some(),
             recent_priority: Priority::ROCE,
         }
+    }
+
+    fn next_rare_timer(&self) -> Time {
+        self.changes.next_time().min(self.fast_cnp.as_ref().map_or(Time::NEVER, |it| it.next_due()))
+    }
+
+    /// Must follow every change to what [`Self::next_rare_timer`] reads.
+    fn update_rare_timer(&mut self) {
+        self.rare_timer = self.next_rare_timer();
+    }
+
+    /// Applies the faults that are due, or else sends a CNP.
+    #[cold]
+    fn on_rare_timer(&mut self, cx: &mut Context<'_>) {
+        if self.changes.next_time() <= cx.now {
+            self.catch_up_all(cx.now, cx);
+            self.apply_changes(cx);
+        } else {
+            self.send_cnp(cx);
+        }
+        self.update_rare_timer();
     }
 
     fn port_ids(&self) -> impl Iterator<Item = PortId> + use<> {
@@ -192,17 +235,15 @@ impl Device for Switch {
 
     #[inline]
     fn next_timer(&self) -> Time {
-        let cold = self.changes.next_time().min(self.router.install_at());
+        let cold = self.rare_timer.min(self.router.install_at());
         let often = self.schedule.next_timer().min(self.pfc_timers.next_time());
         often.min(self.queue_monitor.next_sample()).min(cold)
     }
 
     #[inline(never)]
     fn on_timer(&mut self, cx: &mut Context<'_>) {
-        if self.changes.next_time() <= cx.now {
-            cold_path();
-            self.catch_up_all(cx.now, cx);
-            self.apply_changes(cx);
+        if self.rare_timer <= cx.now {
+            self.on_rare_timer(cx);
         } else if let Some(timer) = self.pfc_timers.take_due(cx.now) {
             cold_path();
             self.catch_up_port(timer.port, cx);
@@ -235,6 +276,7 @@ impl Device for Switch {
 
     fn edit_faults(&mut self, edit: impl FnOnce(&mut TimerQueue<FaultEvent>)) {
         edit(&mut self.changes);
+        self.update_rare_timer();
     }
 
     fn progress(&self, _: &Fabric) -> ProgressCounters {

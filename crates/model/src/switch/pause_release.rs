@@ -27,8 +27,9 @@ impl Switch {
     /// Lets the peer of `pg` send a little, if there is room for that.
     pub(super) fn release_peer(&mut self, pg @ (port, priority): PgId, cx: &mut Context<'_>) {
         let link = &self.ports[port.index()];
-        let may_send_xon =
-            link.credit_baseline(priority).is_none() && link.timed_xons(priority) < MAX_TIMED_XONS;
+        let may_send_xon = !link.has_cbfc_for(priority)
+            && link.credit_baseline(priority).is_none()
+            && link.timed_xons(priority) < MAX_TIMED_XONS;
         if may_send_xon && self.send_timed_xon(pg, cx) {
             return;
         }

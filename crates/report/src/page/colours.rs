@@ -1,7 +1,7 @@
 //! A scheme's colour follows from its label, so it is the same on every page.
 
 /// Who has each of the colours in `theme.css`. The likeliest rivals have those that differ most.
-const OWNERS: [&str; 13] = [
+const OWNERS: [&str; 14] = [
     "dcqcn",
     "hpcc",
     "swift",
@@ -15,6 +15,7 @@ const OWNERS: [&str; 13] = [
     "dcqcn-window",
     "hpcc-pint",
     "rccc",
+    "doca-rtt",
 ];
 
 /// A style that sets `--scheme-<place>` for each of these labels.

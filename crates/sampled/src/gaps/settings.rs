@@ -33,6 +33,8 @@ pub(super) fn find(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
         priorities: PrioritySettings { lossless: _, strict, weights: _ },
         // `reaction` is modelled. The others are irrelevant, since a port repeats its XOFF in time.
         pfc: PfcSettings { reaction: _, quanta: _, expires: _ },
+        // Refused.
+        cbfc: _,
         telemetry: TelemetrySettings { header: _, sent_unit, queue_unit },
         // The lossless watchdog's releases are modelled. Those that drop or forward, which have the timers, are refused.
         watchdog:
@@ -98,6 +100,8 @@ fn of_switch(switch: &SwitchSettings, usage: &Usage, fabric: &Fabric, gaps: &mut
         headroom: _,
         shared_headroom: _,
         lossy_alpha: _,
+        // Refused.
+        fast_cnp: _,
         trimming,
     } = switch;
     let TrimmingSettings {

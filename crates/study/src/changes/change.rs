@@ -193,7 +193,7 @@ pub(super) enum Remedy {
     Ecmp,
     /// Quicker recovery from a lost or late packet.
     Recovery,
-    /// A strict priority for ACKs, CNPs or clear-to-send messages.
+    /// A strict priority for ACKs, CNPs or clear-to-send messages, or CNPs from switches.
     FeedbackFirst,
     /// Separate priorities for loads, with equal weights.
     Separation,

@@ -44,6 +44,8 @@ const CLASSES: &[(KeyClass, &str, &str)] = &[
     (SETTING, "priorities", "lossless strict weights"),
     (SETTING, "pfc", "quanta"),
     (KeyClass::Assumption, "pfc", "expires reaction"),
+    (HARDWARE, "cbfc", "enabled"),
+    (SETTING, "cbfc", "credit_size credits packet_overhead sync_period update_spacing"),
     (SETTING, "packet", "payload"),
     (KeyClass::Assumption, "packet", "ack clock_tick cnp gap header pause timestamp"),
     (KeyClass::Assumption, "watchdog", "action bound detection_time restoration_time"),
@@ -59,6 +61,8 @@ const CLASSES: &[(KeyClass, &str, &str)] = &[
         "alpha_scales_with_rate cell latency slices xon_offset_counts",
     ),
     (SETTING, "switch.ecn", "enabled kmin kmax pmax"),
+    (SETTING, "switch.fast_cnp", "enabled interval receivers_too"),
+    (KeyClass::Assumption, "switch.fast_cnp", "delay"),
     (
         SETTING,
         "switch.trimming",

@@ -125,6 +125,8 @@ fn probe_at_timeouts(settings: &mut Settings, least: Duration) {
 
 fn unlimit_buffers(settings: &mut Settings) {
     settings.switch.buffer = UNLIMITED_BUFFER;
+    // Credits have a limit, however large the buffer is.
+    settings.cbfc.enabled = false;
     settings.switch.queue_limit = None;
     settings.switch.xoff = None;
     for tier in settings.switch.own_settings_mut() {

@@ -53,7 +53,12 @@ pub fn main_assumptions(variants: &[(&str, &Fabric)]) -> Vec<String> {
         };
         let load = "The real load is like the one that was tested.".to_owned();
         let routing = routing(&fabric.settings).to_owned();
-        [load, routing, flow_control].into_iter().chain(chip).chain([latencies]).collect()
+        [load, routing, flow_control]
+            .into_iter()
+            .chain(cbfc(&fabric.settings))
+            .chain(chip)
+            .chain([latencies])
+            .collect()
     })
 }
 
@@ -103,11 +108,23 @@ fn of_scheme(label: &str, fabric: &Fabric) -> String {
         fabric.switches_without_ecn().map(|switches| format!("ECN is off on {switches}.")),
         (fabric.ack_interval > 1)
             .then(|| format!("One ACK covers up to {} packets.", fabric.ack_interval)),
-        cnp_scope(fabric),
+        fast_cnp(fabric),
+        cnp_scope(fabric).filter(|_| !fabric.settings.switch.fast_cnp.silences_receivers()),
         scheme.caveat().map(str::to_owned),
         (!is_default).then(|| "Its parameters are the scenario's own.".to_owned()),
     ];
     Vec::from_iter(sentences.into_iter().flatten()).join(" ")
+}
+
+fn fast_cnp(fabric: &Fabric) -> Option<String> {
+    let settings = &fabric.settings.switch.fast_cnp;
+    let [interval, delay] =
+        [fabric.fast_cnp_interval()?, settings.delay].map(|it| Nanos::from(it.as_nanos()));
+    let receivers = if settings.receivers_too { "send theirs too" } else { "answer no marks" };
+    Some(format!(
+        "A congested switch sends a CNP after {delay}, and at most one in {interval} to each QP. \
+         Receivers {receivers}."
+    ))
 }
 
 /// Says which CNPs are held an interval apart, if the scheme uses CNPs. Sources disagree on what
@@ -190,6 +207,7 @@ fn of_settings(fabric: &Fabric) -> Vec<String> {
         .chain(fabric_measure::collective_choices::assumptions(fabric))
         .chain(path_selection(fabric))
         .chain(trimming(fabric))
+        .chain(cbfc(settings))
         .chain(readings)
         .chain(alphas)
         .chain(buffer_sentences(fabric));
@@ -227,6 +245,12 @@ fn path_selection(fabric: &Fabric) -> Option<String> {
              {reused}, and avoid congested ones for a while, as uet-htsim does by default."
         )),
     }
+}
+
+fn cbfc(settings: &Settings) -> Option<String> {
+    let sentence =
+        "Links use credits (CBFC) in place of PFC, and time without credit counts as paused.";
+    settings.uses_cbfc().then(|| sentence.to_owned())
 }
 
 fn trimming(fabric: &Fabric) -> Option<String> {

@@ -28,6 +28,24 @@ fn a_load_within_one_rack_runs_exactly_as_in_a_measuring_run() {
 }
 
 #[test]
+fn rtt_probes_and_the_cnps_of_switches_arrive_as_in_a_measuring_run() {
+    let scenario = r#"schemes = ["doca-rtt"]
+        topology = { kind = "star", hosts = 4 }
+        switch = { fast_cnp.enabled = true, ecn = { kmin = "20kB", kmax = "80kB" } }
+        reads = [{ servers = "1-3", clients = "0", bytes = "500kB" }]"#;
+    Live::up(scenario, PATIENT).assert_same_as_measured("doca-rtt", 400);
+}
+
+#[test]
+fn credits_come_back_as_in_a_measuring_run() {
+    let scenario = r#"schemes = ["pfc-only"]
+        topology = { kind = "clos", hosts_per_leaf = 2, leaves = 2, spines = 1 }
+        cbfc = { enabled = true, credits = 200 }
+        reads = [{ servers = "1-3", clients = "0", bytes = "200kB" }]"#;
+    Live::up(scenario, PATIENT).assert_same_as_measured("pfc-only", 400);
+}
+
+#[test]
 fn frames_that_a_slow_link_or_a_slow_nic_stretches_arrive_as_in_a_measuring_run() {
     let load = r#"reads = [{ servers = "0", clients = "2", bytes = "100kB" }]"#;
     for slow in [

@@ -68,6 +68,18 @@ fn the_load_is_delivered_once_though_its_senders_and_receivers_restart() {
 }
 
 #[test]
+fn credits_outlast_the_restarts_of_hosts_and_switches() {
+    let racks =
+        TWO_RACKS.replace("queue_limit = \"50kB\"", "[cbfc]\nenabled = true\ncredits = 300");
+    let live = Live::up(&format!("{racks}{READS}"), "--pace 200us");
+    for (micros, victim) in [(30, 0), (100, 4), (150, 2), (200, 6), (250, 5)] {
+        live.wait_for_simulated_time(micros);
+        live.call(&format!("restart {victim}")).exits(0);
+    }
+    live.expect_whole_load();
+}
+
+#[test]
 fn a_job_fails_as_in_a_measuring_run_once_a_message_or_only_its_clear_to_send_has_failed() {
     const PIPELINE: &str = "[[jobs]]
         ranks = '0-3'

@@ -65,6 +65,18 @@ fn the_same_holds_whatever_the_latencies_of_switches_and_nics() {
     });
 }
 
+/// `CBFC_BOUND_SEEDS=0..1000` tries other seeds.
+#[test]
+fn the_same_holds_with_credits_in_place_of_pfc() {
+    let seeds_with = try_all(seeds("CBFC_BOUND_SEEDS", 0..20), |seed| {
+        let mut drawn = draw(seed);
+        let lines = drawn.text.lines().filter(|it| !it.starts_with("switch.queue_limit"));
+        drawn.text = Vec::from_iter(["cbfc.enabled = true"].into_iter().chain(lines)).join("\n");
+        try_on_test_dir("CBFC_BOUND_SEEDS", seed, |test_dir| try_scenario(test_dir, &drawn))
+    });
+    assert!(seeds_with["accepted, and served by the watchdog"] > 0);
+}
+
 fn try_scenario(test_dir: &TestDir, drawn: &Drawn) -> Result<Troubles, String> {
     if let Some(ring) = &drawn.ring {
         test_dir.write("topology.txt", ring);

@@ -34,6 +34,20 @@ const INDEPENDENT: [(&str, &[&str]); 19] = [
     ("switch.trimming.priority", &["5", "5", "6"]),
     ("switch.trimming.last_hop_factor", &["1.0", "1.5"]),
 ];
+const FAST_CNP: [(&str, &[&str]); 4] = [
+    ("switch.fast_cnp.enabled", &["true"]),
+    ("switch.fast_cnp.interval", &["'none'", "'0ns'", "'1us'", "'200us'"]),
+    ("switch.fast_cnp.delay", &["'0ns'", "'1us'", "'300us'"]),
+    ("switch.fast_cnp.receivers_too", &["false", "true"]),
+];
+const CBFC: [(&str, &[&str]); 5] = [
+    ("cbfc.enabled", &["true"]),
+    ("cbfc.credit_size", &["'56B'", "'128B'", "'128B'", "'1000B'"]),
+    ("cbfc.packet_overhead", &["0", "0", "-16", "127"]),
+    ("cbfc.update_spacing", &["'800B'", "'6400B'", "'6400B'", "'1MiB'"]),
+    ("cbfc.sync_period", &["'5us'", "'256us'", "'250ms'"]),
+];
+const SCHEMES_WITH_CNPS: [&str; 4] = ["dcqcn", "dcqcn-paper", "dcqcn-window", "doca-rtt"];
 const PRESETS: [&str; 7] = [
     "tomahawk-2",
     "tomahawk-3",
@@ -58,7 +72,27 @@ const PER_FLOW: [&str; 3] = ["ecmp", "flowlet", "adaptive-flowlet"];
 pub fn write_combined(test_dir: &TestDir, seed: u64) -> (Scenario, &'static str) {
     // Ultra Ethernet's schemes are the ones that are meant for most of these features.
     let schemes = [&DRAWN_SCHEMES[..], &["nscc", "rccc", "rccc", "rccc"]].concat();
-    let (_, scheme) = super::write_with_faults_under(test_dir, seed, &schemes);
+    write_combined_with(test_dir, seed, &schemes, |_| {})
+}
+
+/// Does likewise, with switches that send CNPs and a scheme that listens to them.
+pub fn write_with_fast_cnp(test_dir: &TestDir, seed: u64) -> (Scenario, &'static str) {
+    write_combined_with(test_dir, seed, &SCHEMES_WITH_CNPS, Draft::draw_fast_cnp)
+}
+
+/// Does likewise, with credits in place of PFC.
+pub fn write_with_cbfc(test_dir: &TestDir, seed: u64) -> (Scenario, &'static str) {
+    let schemes = [&DRAWN_SCHEMES[..], &["pfc-only", "pfc-only", "rccc", "doca-rtt"]].concat();
+    write_combined_with(test_dir, seed, &schemes, Draft::draw_cbfc)
+}
+
+fn write_combined_with(
+    test_dir: &TestDir,
+    seed: u64,
+    schemes: &[&'static str],
+    draw_more: fn(&mut Draft),
+) -> (Scenario, &'static str) {
+    let (_, scheme) = super::write_with_faults_under(test_dir, seed, schemes);
     let text = std::fs::read_to_string(test_dir.path("scenario.toml")).unwrap();
     let mut draft = Draft { table: text.parse().unwrap(), rng: Rng::with_seed(!seed) };
     let [bound_us, buffer_kb] = ["watchdog.bound", "switch.buffer"].map(|key| {
@@ -66,13 +100,11 @@ pub fn write_combined(test_dir: &TestDir, seed: u64) -> (Scenario, &'static str)
         limit.as_str().unwrap().trim_end_matches(char::is_alphabetic).parse().unwrap()
     });
 
-    for (key, choices) in INDEPENDENT {
-        let choice = draft.pick(choices);
-        draft.set(key, choice);
-    }
+    draft.draw_each(&INDEPENDENT);
     draft.draw_preset();
     draft.draw_cables();
     draft.draw_transport(scheme);
+    draw_more(&mut draft);
 
     // Latencies, cables and slices change what the watchdog and the headroom need.
     let text = draft.into_text();
@@ -113,6 +145,34 @@ impl Draft {
     fn remove(&mut self, key: &str) -> Option<Value> {
         let (table, name) = self.parent_of(key);
         table.remove(name)
+    }
+
+    fn draw_each(&mut self, settings: &[(&str, &[&str])]) {
+        for (key, choices) in settings {
+            let choice = self.pick(choices);
+            self.set(key, choice);
+        }
+    }
+
+    /// The thresholds are low, so that the small buffers reach them.
+    fn draw_fast_cnp(&mut self) {
+        self.draw_each(&FAST_CNP);
+        self.set("switch.ecn", "{ kmin = '5kB', kmax = '60kB' }");
+        self.remove("nic.cnp_priority");
+    }
+
+    /// Some fabrics get credits for only a few frames, and some have fast CNP too.
+    fn draw_cbfc(&mut self) {
+        self.draw_each(&CBFC);
+        self.remove("switch.queue_limit");
+        self.remove("nic.acks_ignore_pause");
+        if self.rng.u8(..3) == 0 {
+            self.set("cbfc.credit_size", "'128B'");
+            self.draw_each(&[("cbfc.credits", &["80", "200", "600"])]);
+        }
+        if self.rng.u8(..4) == 0 {
+            self.draw_fast_cnp();
+        }
     }
 
     /// A preset brings its cells, slices and thresholds. The buffer stays small, so that it fills.

@@ -24,7 +24,9 @@ impl RxBuffer {
                 let is_pausing = link.is_pausing(priority);
                 let problem = if held > capacity + occupancy.headroom + occupancy.watchdog_memory {
                     "which is more than it has room for"
-                } else if held > capacity && !is_pausing {
+                } else if !is_pausing
+                    && !link.has_room_by_cbfc(priority).unwrap_or(held <= capacity)
+                {
                     "but has not paused its peer"
                 } else if held == Bytes::ZERO
                     && is_pausing

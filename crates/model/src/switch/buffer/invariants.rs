@@ -157,7 +157,7 @@ impl SharedBuffer {
                 && self.alphas.len() == ports
                 && self.slices.len() == layouts.len()
                 && self.slices.iter().zip(&layouts).all(is_as_laid_out)
-                && self.headroom_limits == fabric.headrooms(id)
+                && self.headroom_limits == fabric.memory_outside_pool(id)
                 && (0..ports as u16).map(PortId).all(|port| {
                     PrioritySet::ALL.iter().all(|priority| is_in_its_slice(port, priority))
                 }),
@@ -228,7 +228,7 @@ impl IngressPg {
             self.in_pool(settings).0
         );
         invariant!(
-            is_pausing || !self.uses_headroom(),
+            is_pausing || port.has_room_by_cbfc(priority).unwrap_or(!self.uses_headroom()),
             "has {} B in its headroom, but has not paused its peer",
             in_headroom.0
         );

@@ -56,6 +56,7 @@ pub(super) fn title_of(key: &str, value: &str) -> String {
         "switch.xoff" if value == "none" => "a dynamic PFC threshold".to_owned(),
         "switch.xoff" => format!("a static PFC threshold of {value}"),
         "switch.buffer" => format!("{value} of buffer in each switch"),
+        "cbfc.enabled" if value == "true" => "credit-based flow control in place of PFC".to_owned(),
         "switch.preset" => format!("{value} switches"),
         "topology.leaf_uplinks" => format!("{value} uplinks on each leaf"),
         "topology.spine_uplinks" => format!("{value} uplinks on each spine"),

@@ -82,6 +82,18 @@ const SETS: &[ParameterSet] = &[
         values: "low_rtt=20us high_rtt=100us",
     },
     ParameterSet {
+        schemes: &["doca-rtt"],
+        remedy: Remedy::GentlerSenders,
+        title: "smaller increases",
+        values: "increase=0.002",
+    },
+    ParameterSet {
+        schemes: &["doca-rtt"],
+        remedy: Remedy::GentlerSenders,
+        title: "smaller increases and a slower start",
+        values: "increase=0.002 initial_share=0.1",
+    },
+    ParameterSet {
         schemes: &["powertcp"],
         remedy: Remedy::FasterSenders,
         title: "fuller links and quicker increases",

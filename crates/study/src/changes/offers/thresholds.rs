@@ -14,15 +14,17 @@ const ALPHAS: &str = "0.0078125,0.015625,0.03125,0.0625,0.125,0.25,0.5,1.0,2.0,4
 
 pub(super) fn changes(baseline: &Baseline) -> Vec<Change> {
     let mut changes = ecn(baseline);
-    if has_lossless_data(baseline) {
+    if has_pfc_for_data(baseline) {
         changes.extend(pfc(baseline));
         changes.extend(headroom(baseline));
     }
     changes
 }
 
-fn has_lossless_data(baseline: &Baseline) -> bool {
-    !super::priorities::in_use(baseline).and(baseline.settings().priorities.lossless).is_empty()
+fn has_pfc_for_data(baseline: &Baseline) -> bool {
+    let settings = baseline.settings();
+    !settings.uses_cbfc()
+        && !super::priorities::in_use(baseline).and(settings.priorities.lossless).is_empty()
 }
 
 /// Returns the changes that give the ports of each speed these thresholds, where they differ.
@@ -129,5 +131,5 @@ pub(super) fn pfc_axis(baseline: &Baseline) -> Option<Axis> {
         }
         None => format!("switch.alpha={ALPHAS}"),
     };
-    axis.parse().ok().filter(|_| has_lossless_data(baseline))
+    axis.parse().ok().filter(|_| has_pfc_for_data(baseline))
 }

@@ -1,7 +1,7 @@
 //! The number of QPs, NCCL's protocol, the priority of feedback, and recovery from loss.
 
 use fabric_model::ids::Priority;
-use fabric_model::settings::{Balance, PathSelection, Protocol, QpCount};
+use fabric_model::settings::{Balance, Engine, PathSelection, Protocol, QpCount};
 use fabric_model::units::Duration;
 
 use super::{Baseline, Change, setting};
@@ -17,6 +17,7 @@ pub(super) fn changes(baseline: &Baseline) -> Vec<Change> {
         split_transfers(baseline),
         protocol(baseline),
         feedback(baseline),
+        fast_cnp(baseline),
         recovery(baseline),
     ]
     .concat()
@@ -106,6 +107,18 @@ fn feedback(baseline: &Baseline) -> Vec<Change> {
         changes.push(first("nic.ack_priority", "ACKs"));
     }
     changes
+}
+
+/// Has switches notify senders, which is the earliest signal that a scheme with CNPs can get.
+fn fast_cnp(baseline: &Baseline) -> Vec<Change> {
+    let fabric = &baseline.experiment.fabric;
+    // The other engines refuse it.
+    let can_run = fabric.settings.engine == Engine::Packet;
+    if !can_run || fabric.needs.cnp_interval.is_none() || fabric.fast_cnp_interval().is_some() {
+        return Vec::new();
+    }
+    let change = setting(&Remedy::FeedbackFirst, "switch.fast_cnp.enabled", true);
+    vec![Change { title: "switches that send CNPs themselves".to_owned(), ..change }]
 }
 
 /// Offers quicker recovery, but only where packets can be lost or overtaken.
