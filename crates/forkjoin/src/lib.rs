@@ -19,11 +19,15 @@ pub const MAX_TASKS_PER_THREAD: usize = u64::BITS as usize;
 /// A helper polls for this long before it sleeps. Waking it costs the caller about 10 µs in a virtual machine.
 const POLLING_TIME: Duration = Duration::from_millis(2);
 
-/// The caller spins for this long before it sleeps. It never yields, because everything waits for it.
+/// On a crowded machine the caller spins for this long before it sleeps, and elsewhere for [`POLLING_TIME`]. It never
+/// yields, because everything waits for it.
 const WAITING_TIME: Duration = Duration::from_micros(300);
 
 /// After this long, a helper that polls offers its core to other programs. It holds no task, so nobody waits for it.
 const SPINNING_TIME: Duration = Duration::from_micros(20);
+
+/// See [`Pool::run_each`].
+const LAST_FEW_TASKS: usize = 6;
 
 const SPINS_BETWEEN_CLOCK_READS: u32 = 64;
 
@@ -35,6 +39,8 @@ pub struct Pool {
     /// The threads by number. Number 0 is the caller.
     helpers: Vec<Option<JoinHandle<()>>>,
     masks: Vec<u64>,
+    waiting_time: Duration,
+    time_asleep: Duration,
 }
 
 struct Shared {
@@ -70,12 +76,29 @@ impl Pool {
             is_closed: false.into(),
         };
         let helpers = (0..threads).map(|_| None).collect();
-        Self { shared: shared.into(), helpers, masks: vec![0; threads] }
+        Self {
+            shared: shared.into(),
+            helpers,
+            masks: vec![0; threads],
+            waiting_time: WAITING_TIME,
+            time_asleep: Duration::ZERO,
+        }
     }
 
     /// Returns the most threads that a phase can use.
     pub fn threads(&self) -> usize {
         self.helpers.len()
+    }
+
+    /// Says whether threads often lose their cores, as is assumed at first. Only then is it worth the caller's while to
+    /// sleep soon, which offers them its own but delays the end of a phase.
+    pub fn set_crowded(&mut self, is_crowded: bool) {
+        self.waiting_time = if is_crowded { WAITING_TIME } else { POLLING_TIME };
+    }
+
+    /// Returns for how long the caller has slept in all phases, while it waited for long tasks.
+    pub fn time_asleep(&self) -> Duration {
+        self.time_asleep
     }
 
     /// Returns whether any phase has had a task for another thread than the caller's.
@@ -86,11 +109,18 @@ impl Pool {
     /// Calls `job` once with each of the `tasks`, on so many `threads`, and returns when all calls have.
     /// A task's home is its number modulo `threads`. If a call panics, so does this, once the others have ended.
     pub fn run(&mut self, threads: usize, tasks: &[usize], job: &(dyn Fn(usize) + Sync)) {
-        self.run_each(threads, tasks.iter().copied(), job);
+        self.run_each(threads, tasks.iter().copied(), job, || {});
     }
 
-    /// Does as [`Self::run`], for `tasks` that are in no list.
-    pub fn run_each(&mut self, threads: usize, tasks: impl Iterator<Item = usize>, job: Job<'_>) {
+    /// Does as [`Self::run`], for `tasks` that are in no list. If the caller must wait for the last few, it calls
+    /// `meanwhile`, which can prefetch what the others have written.
+    pub fn run_each(
+        &mut self,
+        threads: usize,
+        tasks: impl Iterator<Item = usize>,
+        job: Job<'_>,
+        meanwhile: impl FnOnce(),
+    ) {
         let (shared, masks) = (&self.shared, &mut self.masks[..threads]);
         masks.fill(0);
         for task in tasks {
@@ -125,14 +155,26 @@ impl Pool {
             }
         }
         shared.work(0, threads);
-        while !spin_until(|| shared.unfinished.0.load(Acquire) == 0, WAITING_TIME, WAITING_TIME) {
-            // A thread has a long task or has lost its core, which it may now take over.
-            std::thread::sleep(WAITING_TIME / 8);
+        if self.wait_until_at_most(LAST_FEW_TASKS) > 0 {
+            self.shared.catching_panics(meanwhile);
+            self.wait_until_at_most(0);
         }
-        let panic = shared.panic.lock().expect("nothing panics while it is locked").take();
+        let panic = self.shared.panic.lock().expect("nothing panics while it is locked").take();
         if let Some(panic) = panic {
             resume_unwind(panic);
         }
+    }
+
+    /// Waits until at most so many `tasks` are unfinished, and returns how many are.
+    fn wait_until_at_most(&mut self, tasks: usize) -> usize {
+        let unfinished = || self.shared.unfinished.0.load(Acquire);
+        while !spin_until(|| unfinished() <= tasks, self.waiting_time, Duration::MAX) {
+            // A thread has a long task or has lost its core, which it may now take over.
+            let began = Instant::now();
+            std::thread::sleep(WAITING_TIME / 8);
+            self.time_asleep += began.elapsed();
+        }
+        unfinished()
     }
 }
 
@@ -161,6 +203,13 @@ impl Shared {
         }
     }
 
+    /// Calls `work`, and keeps the first panic of a phase for its end.
+    fn catching_panics(&self, work: impl FnOnce()) {
+        if let Err(panic) = catch_unwind(AssertUnwindSafe(work)) {
+            self.panic.lock().expect("nothing panics while it is locked").get_or_insert(panic);
+        }
+    }
+
     /// Runs the tasks of the `own` queue, and then those that are left in the other `threads`' queues.
     fn work(&self, own: usize, threads: usize) {
         for home in (own..threads).chain(0..own) {
@@ -176,12 +225,7 @@ impl Shared {
                     #[expect(unsafe_code, reason = "the threads outlive what each phase borrows")]
                     let job = unsafe { *queue.job.load(Relaxed).cast::<Job<'_>>() };
                     let task = bit as usize * queue.threads.load(Relaxed) + home;
-                    if let Err(panic) = catch_unwind(AssertUnwindSafe(|| job(task))) {
-                        self.panic
-                            .lock()
-                            .expect("nothing panics while it is locked")
-                            .get_or_insert(panic);
-                    }
+                    self.catching_panics(|| job(task));
                     done += 1;
                 }
                 tasks &= !(1 << bit);

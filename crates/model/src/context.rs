@@ -39,7 +39,8 @@ pub struct Outbox {
     pub records: Vec<Record>,
     /// What NICs report about work requests, in order. It stays empty unless someone posts one.
     pub completions: Vec<Completion>,
-    pub(crate) packet_pool: PacketPool,
+    /// The packets that nodes have finished with. An engine may move them between outboxes.
+    pub packet_pool: PacketPool,
     /// If present, it takes the place of most records of slices.
     pub(crate) tally: Option<Tally>,
 }

@@ -8,6 +8,7 @@ mod sorter;
 
 use std::hint::select_unpredictable;
 use std::ops::Range;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -84,8 +85,9 @@ impl InboxEntry {
         port_in(self.key as u32)
     }
 
+    /// Returns the node at which the packet arrives.
     #[inline(always)]
-    fn node(&self) -> NodeId {
+    pub fn node(&self) -> NodeId {
         NodeId(self.key as u32 & NODE_MASK)
     }
 
@@ -170,8 +172,11 @@ pub struct Inbox {
 /// nodes are skipped a block at a time. The default has no inboxes, and so takes no packets.
 #[derive(Debug, Default)]
 pub struct Inboxes {
-    /// The number of the inbox for each node of the fabric, by node id.
-    inbox_of: Vec<u32>,
+    /// A number for each node of the fabric, by node id. The inboxes are for those from `first_place` on.
+    places: Arc<[u32]>,
+    first_place: u32,
+    /// See [`Self::others`].
+    others: u32,
     all: Vec<Inbox>,
     /// The earliest event of each block.
     firsts: Vec<Time>,
@@ -184,23 +189,37 @@ impl Inboxes {
     /// The number of inboxes in a block.
     pub const BLOCK: usize = 16;
 
-    /// Makes `count` empty inboxes. `inbox_of` gives the number of each node's inbox, by node id.
-    pub fn new(count: usize, inbox_of: Vec<u32>) -> Self {
+    /// Makes empty inboxes for the nodes whose `places` are among the `own`, and one for all the others. The
+    /// table is indexed by node id. No node may have a place after the `own` and in their last block.
+    pub fn new(places: Arc<[u32]>, own: Range<u32>) -> Self {
         let empty = |_| Inbox { entries: Vec::new(), next_event: Time::NEVER };
-        let blocks = count.div_ceil(Self::BLOCK);
+        let blocks = own.len().div_ceil(Self::BLOCK) + 1;
         Self {
-            reach: if inbox_of.len() < MAX_COUNT { REACH } else { 0 },
-            inbox_of,
+            reach: if places.len() < MAX_COUNT { REACH } else { 0 },
+            places,
+            first_place: own.start,
+            others: ((blocks - 1) * Self::BLOCK) as u32,
             all: (0..blocks * Self::BLOCK).map(empty).collect(),
             firsts: vec![Time::NEVER; blocks],
             base: Time::ZERO,
         }
     }
 
+    /// Returns the number of the inbox for all nodes that have none of their own. It is the last, and has a block to itself.
+    #[inline(always)]
+    pub fn others(&self) -> usize {
+        self.others as usize
+    }
+
     /// Returns the number of the inbox for `node`.
     #[inline(always)]
     pub fn number_of(&self, node: NodeId) -> usize {
-        self.inbox_of[node.index()] as usize
+        self.number_at(self.places[node.index()])
+    }
+
+    #[inline(always)]
+    fn number_at(&self, place: u32) -> usize {
+        place.wrapping_sub(self.first_place).min(self.others) as usize
     }
 
     /// Returns a time before which no entry is due. Packets are taken only within 2.1 ms of it.
@@ -223,9 +242,9 @@ impl Inboxes {
         packet: Descriptor,
     ) -> Result<(), Descriptor> {
         let is_near = picos(at).wrapping_sub(picos(self.base)) < self.reach;
-        let number = self.inbox_of.get((address & NODE_MASK) as usize).filter(|_| is_near);
-        let Some(&number) = number else { return Err(packet) };
-        let entries = &mut self.schedule(number as usize, at).entries;
+        let place = self.places.get((address & NODE_MASK) as usize).filter(|_| is_near);
+        let Some(&place) = place else { return Err(packet) };
+        let entries = &mut self.schedule(self.number_at(place), at).entries;
         if entries.len() == entries.capacity() && !grow(entries) {
             return Err(packet);
         }
@@ -239,8 +258,8 @@ impl Inboxes {
     /// Starts loading the place of the packets for an `address` that will have these numbers of `others` before them.
     #[inline(always)]
     pub(crate) fn prefetch_end(&self, Address(address): Address, others: Range<usize>) {
-        let number = self.inbox_of.get((address & NODE_MASK) as usize);
-        if let Some(inbox) = number.and_then(|&it| self.all.get(it as usize)) {
+        let place = self.places.get((address & NODE_MASK) as usize);
+        if let Some(inbox) = place.and_then(|&it| self.all.get(self.number_at(it))) {
             let per_line = CACHE_LINE / size_of::<InboxEntry>();
             for line in 0..others.len().div_ceil(per_line) {
                 prefetch_beyond(&inbox.entries, others.start + line * per_line);
@@ -262,24 +281,25 @@ impl Inboxes {
     /// become `arrivals`.
     #[inline(never)]
     pub fn put_entries(&mut self, entries: &mut Vec<InboxEntry>, arrivals: &mut Vec<Arrival>) {
-        let base = self.base;
-        let mut rest = entries.drain(..);
-        while let Some(next) = rest.as_slice().first() {
-            let number = self.number_of(next.node());
-            let own = &mut self.schedule(number, next.at(base)).entries;
-            if own.len() < own.capacity() {
-                // The entry is copied straight to its place. A copy through the stack would wait for earlier stores.
-                let Some(entry) = rest.next() else { break };
-                prefetch_beyond(std::slice::from_ref(own.push_mut(entry)), PREFETCH_DISTANCE);
-            } else if !grow(own) {
-                arrivals.extend(rest.next().map(|it| it.into_arrival(base)));
+        for entry in entries.iter_mut() {
+            let (number, at) = (self.number_of(entry.node()), entry.at(self.base));
+            let own = &mut self.schedule(number, at).entries;
+            if own.len() < own.capacity() || grow(own) {
+                prefetch_beyond(
+                    std::slice::from_ref(own.push_mut(entry.take())),
+                    PREFETCH_DISTANCE,
+                );
+            } else {
+                arrivals.push(entry.take().into_arrival(self.base));
             }
         }
+        // The entries are empty, and forgetting them saves checking that.
+        entries.drain(..).for_each(std::mem::forget);
     }
 
-    /// Takes `entries` that are all for the inbox `number` in one copy, if that has room for them. Its next event
-    /// is at the time `first`, before which none of them is due.
-    pub fn append(&mut self, number: usize, first: Time, entries: &mut Vec<InboxEntry>) {
+    /// Takes `entries` that are all for the inbox `number` in one copy, if that has room for them.
+    pub fn append(&mut self, number: usize, entries: &mut Vec<InboxEntry>) {
+        let first = entries.iter().map(|it| it.at(self.base)).fold(Time::NEVER, Time::min);
         let own = &mut self.schedule(number, first).entries;
         if entries.len() <= own.capacity() - own.len() {
             own.append(entries);

@@ -14,21 +14,45 @@ const MAX_FREE_PACKETS: usize = 16_384;
 /// the packet this far from the top is prefetched.
 const PREFETCH_DEPTH: usize = 16;
 
+/// Packets that are free to be used again.
+///
 /// It has one list for the packets without an INT header, and one for those with. A packet without is then
 /// reused without being read.
 #[derive(Debug, Default)]
 #[expect(clippy::vec_box, reason = "the boxes are what is being kept")]
-pub(crate) struct PacketPool([Vec<Box<Packet>>; 2]);
+pub struct PacketPool([Vec<Box<Packet>>; Self::LISTS]);
 
 impl PacketPool {
-    pub fn recycle(&mut self, mut packet: Box<Packet>) {
+    /// The number of lists.
+    pub const LISTS: usize = 2;
+
+    /// Returns the number of packets in a `list`.
+    pub fn count(&self, list: usize) -> usize {
+        self.0[list].len()
+    }
+
+    /// Moves the `count` packets that have been in a `list` the longest into a pool of their own.
+    pub fn split_off(&mut self, list: usize, count: usize) -> Self {
+        let mut part = Self::default();
+        part.0[list].extend(self.0[list].drain(..count));
+        part
+    }
+
+    /// Takes the packets of an `other` pool, which will be used after its own.
+    pub fn merge(&mut self, other: Self) {
+        for (own, others) in self.0.iter_mut().zip(other.0) {
+            own.splice(..0, others);
+        }
+    }
+
+    pub(crate) fn recycle(&mut self, mut packet: Box<Packet>) {
         packet.ext = None;
         self.recycle_plain(packet);
     }
 
     /// Does as [`Self::recycle`], for a packet that has no extension.
     #[inline(always)]
-    pub fn recycle_plain(&mut self, packet: Box<Packet>) {
+    pub(crate) fn recycle_plain(&mut self, packet: Box<Packet>) {
         debug_assert!(packet.ext.is_none());
         let spares = &mut self.0[usize::from(packet.telemetry.is_some())];
         if spares.len() < MAX_FREE_PACKETS {
@@ -41,7 +65,7 @@ impl PacketPool {
     /// Boxes a new data packet, which has no INT header, reusing a free one if possible. If it `carries_telemetry`, it is
     /// given an empty INT header.
     #[inline(always)]
-    pub fn allocate(&mut self, packet: Packet, carries_telemetry: bool) -> Box<Packet> {
+    pub(crate) fn allocate(&mut self, packet: Packet, carries_telemetry: bool) -> Box<Packet> {
         let spares = &mut self.0[usize::from(carries_telemetry)];
         let mut spare = spares.pop().unwrap_or_else(|| blank(carries_telemetry));
         if let Some(coming) = spares.get(spares.len().wrapping_sub(PREFETCH_DEPTH)) {

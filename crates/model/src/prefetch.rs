@@ -82,6 +82,13 @@ pub(crate) fn prefetch_soon<T>(value: Option<&T>) {
     prefetch_line_into::<true>(value.map_or(std::ptr::null(), std::ptr::from_ref).cast());
 }
 
+/// Starts taking over the cache line of the item at `index` from the other cores that have read it, so that a write
+/// need not wait for them. This is harmless if there is no such item.
+#[inline(always)]
+pub fn prefetch_to_write<T>(items: &[T], index: usize) {
+    prefetch_line_into::<true>(items.as_ptr().wrapping_add(index).cast());
+}
+
 /// Prefetches one cache line into the second-level cache. Zen 4 drops prefetches into the first level once about 24
 /// are under way, and the engine asks for more at a time. `journal/1121-prefetches-that-are-dropped.md` has the measurements.
 #[inline(always)]

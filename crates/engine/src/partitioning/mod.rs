@@ -116,6 +116,11 @@ impl Partitioning {
         self.partition_of[node.index()] as usize
     }
 
+    /// Returns the partition of each node, in order of id.
+    pub fn by_node(&self) -> impl Iterator<Item = usize> {
+        self.partition_of.iter().map(|&it| it as usize)
+    }
+
     /// Validates a partitioning that came from another machine. Returns whether it assigns all of
     /// `topology` to at most `max_partitions` partitions, and assigns exactly `nodes`, of which
     /// there must be at least one, to `partition`.

@@ -5,6 +5,7 @@
 //! others. See `journal/322-threads-that-steal.md`.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use fabric_model::Fabric;
 use fabric_model::ids::NodeId;
@@ -19,13 +20,12 @@ const COST_OF_CUTTING_RACKS: f64 = 1.4;
 /// Racks are not cut if their links are so short that there would be more than this many times as many steps.
 const MAX_MORE_STEPS: u64 = 8;
 
-/// A thread's share of all the work is divided into about this many partitions. More would balance
+/// A thread's share of all the work is divided into at most about this many partitions. More would balance
 /// better, but would exchange more mail.
-const PARTITIONS_PER_THREAD: usize = 8;
+const MAX_PARTITIONS_PER_THREAD: f64 = 8.0;
+/// A partition takes a few microseconds in each step whatever it does, so it should have this much work.
+const LEAST_WORK_OF_A_STEP: Duration = Duration::from_micros(12);
 const MAX_PARTITIONS_OF_A_TIER: usize = Partitioning::MAX_FOR_THREADS / 4;
-/// Each partition has a table of all nodes. Those of a tier have at most this many entries together, unless
-/// that would leave a thread without a partition.
-const MAX_TABLE_ENTRIES: usize = 1 << 22;
 
 /// The nodes of one partition.
 #[derive(Clone)]
@@ -39,18 +39,25 @@ impl Partitioning {
     pub const MAX_FOR_THREADS: usize = 512;
 
     /// Makes the partitions for so many `threads`, given the number of `events` that each node has had
-    /// recently. Racks stay whole unless that would leave many threads idle. The partitions of each
+    /// recently, and the usual `work_of_a_step` on all threads, if that is known. Racks stay whole unless that would leave many threads idle. The partitions of each
     /// step are numbered consecutively, with the heaviest first.
-    pub fn for_threads(fabric: &Fabric, threads: usize, events: &[u64]) -> Self {
+    pub fn for_threads(
+        fabric: &Fabric,
+        threads: usize,
+        events: &[u64],
+        work_of_a_step: Option<Duration>,
+    ) -> Self {
         let topology = &fabric.topology;
         if threads <= 1 {
             return Self { partition_of: vec![0; topology.node_count()], partitions: 1 };
         }
         let weight = weigh(topology, events);
         let total: u64 = topology.nodes().map(&weight).sum();
-        let most =
-            (MAX_TABLE_ENTRIES / topology.node_count()).max(threads).min(MAX_PARTITIONS_OF_A_TIER);
-        let tasks = |units: Vec<Vec<NodeId>>| merge(&units, threads, most, total, &weight);
+        let per_thread = work_of_a_step.map_or(MAX_PARTITIONS_PER_THREAD, |work| {
+            (work.div_duration_f64(LEAST_WORK_OF_A_STEP) / threads as f64)
+                .min(MAX_PARTITIONS_PER_THREAD)
+        });
+        let tasks = |units: Vec<Vec<NodeId>>| merge(&units, (threads, per_thread), total, &weight);
         let of_tier = |tier| {
             let switches = topology.nodes().filter(|&it| topology.tier(it) == tier);
             tasks(switches.map(|it| vec![it]).collect())
@@ -81,6 +88,9 @@ impl Partitioning {
             let mut tasks = Vec::from_iter(step.iter().copied().flatten());
             tasks.sort_by_key(|task| Reverse(task.weight));
             let mut loads = vec![0; threads];
+            // The weights are means over many steps. In any one step, coarse tasks are shared less evenly.
+            let mean = tasks.iter().map(|task| task.weight).sum::<u64>() / threads as u64;
+            let least = mean + tasks.first().map_or(0, |task| task.weight / 2);
             for task in tasks {
                 *loads.iter_mut().min().expect("there is a thread") += task.weight;
                 for node in &task.nodes {
@@ -88,28 +98,27 @@ impl Partitioning {
                 }
                 partitioning.partitions += 1;
             }
-            critical_path += loads.into_iter().max().unwrap_or_default();
+            critical_path += loads.into_iter().fold(least, u64::max);
         }
         (partitioning, critical_path)
     }
 }
 
-/// Merges the `units` of one tier into at `most` so many tasks, whose number follows the tier's share of the
-/// `total` weight.
+/// Merges the `units` of one tier into tasks. All tiers together get about so many `per_thread`, each by its share
+/// of the `total` weight.
 ///
 /// Every task gets as many units as any other, because the idle ones may be the next to be busy. Neighbours
 /// tend to be busy at the same time, so they go to different tasks.
 fn merge(
     units: &[Vec<NodeId>],
-    threads: usize,
-    most: usize,
+    (threads, per_thread): (usize, f64),
     total: u64,
     weight: impl Fn(NodeId) -> u64,
 ) -> Vec<Task> {
     let weight_of = |nodes: &Vec<NodeId>| nodes.iter().map(|&node| weight(node)).sum::<u64>();
     let share = units.iter().map(weight_of).sum::<u64>() as f64 / total as f64;
-    let per_thread = (share * PARTITIONS_PER_THREAD as f64).round().max(1.0) as usize;
-    let count = (per_thread * threads).min(most).min(units.len());
+    let per_thread = (share * per_thread).round().max(1.0) as usize;
+    let count = (per_thread * threads).min(MAX_PARTITIONS_OF_A_TIER).min(units.len());
     let task = |number: usize| {
         let nodes = units[number..].iter().step_by(count).flatten().copied().collect();
         Task { weight: weight_of(&nodes), nodes }
@@ -144,16 +153,29 @@ mod tests {
         let keeps_racks = |times_busier: u64| {
             let events = |node: NodeId| if node.0 < 64 { 1000 * times_busier } else { 1000 };
             let events = Vec::from_iter(fabric.topology.nodes().map(events));
-            Partitioning::for_threads(&fabric, 16, &events).keeps_hosts_local(&fabric.topology)
+            Partitioning::for_threads(&fabric, 16, &events, None)
+                .keeps_hosts_local(&fabric.topology)
         };
         assert!(keeps_racks(1));
         assert!(!keeps_racks(100));
     }
 
     #[test]
+    fn steps_with_little_work_get_fewer_partitions() {
+        let fabric = fabric("llama-70b");
+        let events = vec![0; fabric.topology.node_count()];
+        let [light, heavy] = [10, 10_000].map(|micros| {
+            Partitioning::for_threads(&fabric, 2, &events, Some(Duration::from_micros(micros)))
+                .partitions()
+        });
+        assert!(light <= 6 && heavy > 6, "{light} and {heavy}");
+    }
+
+    #[test]
     fn the_servers_of_one_leaf_are_spread_over_partitions_and_each_stays_whole() {
         let fabric = fabric("llama-70b");
-        let tasks = Partitioning::for_threads(&fabric, 32, &vec![0; fabric.topology.node_count()]);
+        let tasks =
+            Partitioning::for_threads(&fabric, 32, &vec![0; fabric.topology.node_count()], None);
 
         assert_ne!(tasks.partition_of(NodeId(0)), tasks.partition_of(NodeId(255)));
         assert!(!tasks.cuts_a_domain(&fabric.topology));

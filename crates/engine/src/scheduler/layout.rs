@@ -6,6 +6,7 @@ use fabric_model::Fabric;
 use fabric_model::ids::NodeId;
 use rustc_hash::FxHashMap;
 
+use crate::initial_state::InitialState;
 use crate::lookahead::{HOST_LP, LEAF_LP, lp_of};
 use crate::partitioning::{Partitioning, edge_groups};
 
@@ -18,8 +19,27 @@ pub(super) struct EdgeGroup {
     pub leaves: Range<usize>,
 }
 
-/// Sorts all the `nodes` of a partition by LP, edge group, scale-up domain and id, and returns the groups.
-pub(super) fn arrange<T>(
+/// All the nodes of a partition, sorted by LP, edge group, scale-up domain and id.
+pub(crate) struct ArrangedNodes {
+    pub(super) nodes: Vec<(NodeId, InitialState)>,
+    pub(super) edge_groups: Vec<EdgeGroup>,
+}
+
+impl ArrangedNodes {
+    pub fn new(
+        fabric: &Fabric,
+        partitioning: &Partitioning,
+        mut nodes: Vec<(NodeId, InitialState)>,
+    ) -> Self {
+        Self { edge_groups: arrange(fabric, partitioning, &mut nodes), nodes }
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes.iter().map(|&(id, _)| id)
+    }
+}
+
+fn arrange<T>(
     fabric: &Fabric,
     partitioning: &Partitioning,
     nodes: &mut [(NodeId, T)],

@@ -8,8 +8,10 @@
 
 mod arrival_heap;
 mod at_barrier;
+mod directory;
 mod host_events;
 mod layout;
+mod mail;
 mod nodes;
 mod prefetch;
 mod windows;
@@ -17,10 +19,9 @@ mod windows;
 use std::ops::Range;
 
 use fabric_model::ids::NodeId;
-use fabric_model::inboxes::{InboxEntry, Inboxes, Sorter};
-use fabric_model::packet::Arrival;
+use fabric_model::packet::{Arrival, HostEvent};
 use fabric_model::units::Time;
-use fabric_model::{Fabric, Node, Outbox, ProgressCounters, SwitchScratch};
+use fabric_model::{Fabric, Node, Outbox, ProgressCounters};
 
 use crate::heartbeat::{Heartbeat, beat};
 use crate::initial_state::InitialState;
@@ -28,13 +29,17 @@ use crate::lookahead::{HOST_LP, InputChannel, LP_TIERS, inputs, lp_of};
 use crate::partitioning::Partitioning;
 use crate::violation::Violation;
 use arrival_heap::ArrivalHeap;
+pub(crate) use directory::Directory;
+pub(crate) use layout::ArrangedNodes;
 use layout::EdgeGroup;
+use mail::Scratch;
+pub(crate) use mail::{Mail, Workspace};
 pub(crate) use prefetch::MAX_CACHED_NODES;
 
 /// The nodes of one partition, with their pending arrivals and the clocks of their LPs.
 pub(crate) struct Scheduler<'a> {
     fabric: &'a Fabric,
-    /// The nodes, in the order of [`layout::arrange`]. The scheduler refers to a node by its index
+    /// The nodes, in the order of [`ArrangedNodes`]. The scheduler refers to a node by its index
     /// here, which is also the number of its inbox.
     slots: Vec<NodeSlot>,
     /// Each node's progress counters at the last barrier, by index.
@@ -47,16 +52,13 @@ pub(crate) struct Scheduler<'a> {
     edge_groups: Vec<EdgeGroup>,
     /// See [`layout::domains`].
     domains: Vec<Range<u32>>,
-    /// Sorts the inboxes of hosts.
-    sorter: Sorter,
-    forecasts: Box<prefetch::Forecasts>,
-    switch_scratch: SwitchScratch,
+    directory: Directory,
+    scratch: Box<Scratch>,
     /// Holds the inboxes, and receives all that the nodes send and record.
     outbox: Outbox,
-    /// The numbers of the inboxes that collect the packets for each partition.
-    export_inboxes: Range<usize>,
-    /// All else that is to be sent to each partition.
-    exported_arrivals: Vec<Vec<Arrival>>,
+    /// What is to be sent to other partitions, besides the packets in the inbox for them.
+    exported_events: Vec<HostEvent>,
+    exported_arrivals: Vec<Arrival>,
     /// A scratch list of the nodes that have events in the current window.
     due_indices: Vec<usize>,
     /// A scratch list of the next windows of the hosts and the leaves, each with its LP.
@@ -68,15 +70,6 @@ pub(crate) struct Scheduler<'a> {
     violation: Option<Box<Violation>>,
     /// Set only in a subprocess.
     heartbeat: Option<&'a Heartbeat<'a>>,
-}
-
-/// What one partition has sent to the nodes of another.
-#[derive(Default)]
-pub(crate) struct Mail {
-    pub entries: Vec<InboxEntry>,
-    pub arrivals: Vec<Arrival>,
-    /// When the earliest of all those is due.
-    first: Time,
 }
 
 /// A node, and the scheduler's state for it. It fills one cache line.
@@ -120,18 +113,24 @@ impl<'a> Scheduler<'a> {
     pub fn with_heartbeat(
         fabric: &'a Fabric,
         partitioning: &Partitioning,
-        mut nodes: Vec<(NodeId, InitialState)>,
+        nodes: Vec<(NodeId, InitialState)>,
         heartbeat: Option<&'a Heartbeat<'a>>,
     ) -> Self {
-        let edge_groups = layout::arrange(fabric, partitioning, &mut nodes);
-        let ids = Vec::from_iter(nodes.iter().map(|&(id, _)| id));
+        let nodes = ArrangedNodes::new(fabric, partitioning, nodes);
+        let directory = Directory::new(partitioning, std::iter::once(nodes.ids()));
+        Self::with_directory(fabric, (partitioning, directory), nodes, heartbeat)
+    }
+
+    /// Does as [`Self::with_heartbeat`], for `nodes` that are already in a `directory`.
+    pub fn with_directory(
+        fabric: &'a Fabric,
+        (partitioning, directory): (&Partitioning, Directory),
+        nodes: ArrangedNodes,
+        heartbeat: Option<&'a Heartbeat<'a>>,
+    ) -> Self {
+        let ids = Vec::from_iter(nodes.ids());
+        let ArrangedNodes { nodes, edge_groups } = nodes;
         let partition = partitioning.partition_of(ids[0]);
-        // No block of inboxes may mix the events of this partition with those of others.
-        let first_export = ids.len().next_multiple_of(Inboxes::BLOCK);
-        let export_inboxes = first_export..first_export + partitioning.partitions();
-        let elsewhere = |id| (first_export + partitioning.partition_of(id)) as u32;
-        let mut inbox_of: Vec<_> = fabric.topology.nodes().map(elsewhere).collect();
-        (0..).zip(&ids).for_each(|(index, id)| inbox_of[id.index()] = index);
         let inputs = inputs(fabric, partitioning, partition, ids.iter().copied());
         let first_of = |lp| ids.partition_point(|&id| lp_of(id, fabric) < lp);
         let lps = std::array::from_fn(|lp| {
@@ -142,7 +141,7 @@ impl<'a> Scheduler<'a> {
         });
         let mut outbox = Outbox::tallying(fabric);
         outbox.events = Some(Vec::new());
-        outbox.inboxes = Inboxes::new(export_inboxes.end, inbox_of);
+        outbox.inboxes = directory.inboxes(partition, ids.len());
         let mut scheduler = Self {
             fabric,
             slots: Vec::with_capacity(ids.len()),
@@ -152,12 +151,11 @@ impl<'a> Scheduler<'a> {
             lps,
             edge_groups,
             domains: layout::domains(fabric, &ids[..first_of(HOST_LP + 1)]),
-            sorter: Sorter::default(),
-            forecasts: Box::default(),
-            switch_scratch: SwitchScratch::default(),
+            directory,
+            scratch: Box::default(),
             outbox,
-            exported_arrivals: vec![Vec::new(); export_inboxes.len()],
-            export_inboxes,
+            exported_events: Vec::new(),
+            exported_arrivals: Vec::new(),
             due_indices: Vec::new(),
             edge_windows: Vec::new(),
             running: 0,
@@ -183,56 +181,7 @@ impl<'a> Scheduler<'a> {
 
     /// Returns the time of the earliest pending arrival or timer in this partition.
     pub fn next_event(&self) -> Time {
-        self.outbox.inboxes.next_event(&(0..self.export_inboxes.start))
-    }
-
-    /// Returns the time of the earliest arrival that waits to be exported.
-    pub fn next_export(&self) -> Time {
-        self.outbox.inboxes.next_event(&self.export_inboxes)
-    }
-
-    /// Takes an arrival for a node of this partition.
-    pub fn accept(&mut self, arrival: Arrival) {
-        if let Err(arrival) = self.outbox.inboxes.put(arrival) {
-            self.put_in_heap(arrival);
-        }
-    }
-
-    /// Takes all the `mail` of another scheduler, which must not have skipped further than this one.
-    #[inline]
-    pub fn accept_mail(&mut self, mail: &mut Mail) {
-        if self.slots.len() == 1 {
-            self.outbox.inboxes.append(0, mail.first, &mut mail.entries);
-        }
-        if !mail.entries.is_empty() {
-            self.outbox.inboxes.put_entries(&mut mail.entries, &mut mail.arrivals);
-        }
-        mail.arrivals.drain(..).for_each(|arrival| self.put_in_heap(arrival));
-    }
-
-    /// Returns the partitions for which anything waits to be exported.
-    #[inline]
-    pub fn recipients(&mut self) -> impl Iterator<Item = usize> {
-        self.outbox.inboxes.list_due(&self.export_inboxes, Time::NEVER, &mut self.due_indices);
-        self.due_indices.iter().map(|number| number - self.export_inboxes.start)
-    }
-
-    /// Calls `send` with each of the [`Self::recipients`], and with its mail for it to empty.
-    #[inline]
-    pub fn export(&mut self, mut send: impl FnMut(usize, &mut Mail)) {
-        self.outbox.inboxes.list_due(&self.export_inboxes, Time::NEVER, &mut self.due_indices);
-        for &number in &self.due_indices {
-            let (inbox, partition) =
-                (&mut self.outbox.inboxes[number], number - self.export_inboxes.start);
-            let arrivals = std::mem::take(&mut self.exported_arrivals[partition]);
-            let entries = std::mem::take(&mut inbox.entries);
-            let mut mail = Mail { entries, arrivals, first: inbox.next_event };
-            send(partition, &mut mail);
-            inbox.entries = mail.entries;
-            inbox.next_event = Time::NEVER;
-            self.exported_arrivals[partition] = mail.arrivals;
-        }
-        self.outbox.inboxes.refresh(&self.export_inboxes, Time::NEVER);
+        self.outbox.inboxes.next_event(&(0..self.slots.len()))
     }
 }
 

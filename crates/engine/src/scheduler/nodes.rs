@@ -70,8 +70,9 @@ impl Scheduler<'_> {
         if is_prefetched {
             (0..HOSTS_AHEAD).for_each(|newest| self.prefetch_hosts(due, newest, window));
         } else {
-            due.iter()
-                .for_each(|&it| self.sorter.sort(&mut self.outbox.inboxes[it].entries, window));
+            due.iter().for_each(|&it| {
+                self.scratch.sorter.sort(&mut self.outbox.inboxes[it].entries, window)
+            });
         }
         for (position, &index) in due.iter().enumerate() {
             if is_prefetched {
@@ -143,7 +144,7 @@ impl Scheduler<'_> {
                 &mut entries,
                 others,
                 (start, until),
-                &mut self.switch_scratch,
+                &mut self.scratch.switches,
                 out,
             )
         };
@@ -173,14 +174,14 @@ impl Scheduler<'_> {
         }
     }
 
-    /// Adds `arrival` to the heap of its node, or to the mail for that node's partition.
+    /// Adds `arrival` to the heap of its node, or to the exports.
     #[inline]
     pub(super) fn put_in_heap(&mut self, arrival: Arrival) {
         let number = self.outbox.inboxes.number_of(arrival.node);
         self.outbox.inboxes.schedule(number, arrival.at);
         match self.slots.get_mut(number) {
             Some(slot) => slot.heap.push(arrival),
-            None => self.exported_arrivals[number - self.export_inboxes.start].push(arrival),
+            None => self.exported_arrivals.push(arrival),
         }
     }
 

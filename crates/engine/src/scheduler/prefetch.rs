@@ -32,7 +32,7 @@ impl Scheduler<'_> {
     pub(super) fn prefetch_hosts(&mut self, due: &[usize], newest: usize, window: (Time, Time)) {
         let host = |age: usize| due.get(newest.wrapping_sub(age)).copied();
         if let Some(index) = host(2) {
-            self.sorter.sort(&mut self.outbox.inboxes[index].entries, window);
+            self.scratch.sorter.sort(&mut self.outbox.inboxes[index].entries, window);
         }
         if self.is_cached {
             if let Some(index) = host(2) {
@@ -72,7 +72,7 @@ impl Scheduler<'_> {
             }
             let inbox = &self.outbox.inboxes[index].entries;
             let run = ComingRun { inbox, window, has_other_arrivals: !heap.is_empty() };
-            let forecasts = &mut *self.forecasts;
+            let forecasts = &mut self.scratch.forecasts;
             node.prefetch(STEP, run, &mut forecasts[position % forecasts.len()], self.fabric);
         }
     }

@@ -40,14 +40,6 @@ impl Scheduler<'_> {
         }
     }
 
-    fn export_arrivals(&mut self, mut export: impl FnMut(usize, Arrival)) {
-        let base = self.outbox.inboxes.base();
-        self.export(|partition, mail| {
-            let packets = mail.entries.drain(..).map(|entry| entry.into_arrival(base));
-            packets.chain(mail.arrivals.drain(..)).for_each(|it| export(partition, it));
-        });
-    }
-
     /// Advances every LP's clock to `time`. The caller guarantees that no event is pending before
     /// then, and that none will arrive.
     pub fn skip_to(&mut self, time: Time) {

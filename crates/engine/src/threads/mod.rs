@@ -1,14 +1,18 @@
 //! The executor that runs the nodes on a pool of threads, the caller's among them.
 //!
-//! Within an epoch the threads share the steps of the `partitions`, which pass arrivals and clocks
+//! Within an epoch the threads share the steps of the `partitions`, which take `turns`, and pass arrivals and clocks
 //! through the `channels`. At a barrier, the `tuner` may ask for more or fewer threads, and the nodes are
 //! then repartitioned.
 
 mod channels;
 mod core_claim;
+mod exchange;
 mod homes;
 mod partitions;
+mod spare_packets;
+mod stalls;
 mod tuner;
+mod turns;
 
 use std::iter::Cycle;
 use std::slice::Iter;
@@ -26,6 +30,7 @@ use crate::horizon::Horizon;
 use crate::initial_state::{InitialState, MigratingNode, Snapshot};
 use crate::scheduler::Scheduler;
 use crate::spare_cores::CoreShare;
+use channels::TaskTime;
 use partitions::Partitions;
 use tuner::{CpuUsage, Sample, ThreadTuner};
 
@@ -42,6 +47,9 @@ const RUNS_PER_CHANGE_OF_SHARE: u32 = 15;
 const THREAD_TIME_BETWEEN_BARRIERS: Duration = Duration::from_millis(500);
 /// A run with a script is a test of what must not depend on the placement, so it has many such barriers.
 const THREAD_TIME_BETWEEN_SCRIPTED_BARRIERS: Duration = Duration::from_micros(300);
+
+/// The machine is crowded if stalls take more than one part in so many of the time.
+const CROWDED_FROM: u32 = 10;
 
 /// The [`Executor`] on the caller's thread.
 struct ThreadExecutor<'a> {
@@ -91,7 +99,7 @@ pub(crate) fn with_executor<T, E: From<Error>>(
     let events = vec![0; states.len()];
     coordinate(&mut ThreadExecutor {
         fabric,
-        partitions: Partitions::new(fabric, (states, events), active, &mut pool),
+        partitions: Partitions::new(fabric, (states, events), (active, None), &mut pool),
         pool,
         threads: active,
         most_threads: active,
@@ -156,8 +164,8 @@ impl ThreadExecutor<'_> {
         let mut nodes = self.take_nodes();
         nodes.sort_unstable_by_key(|node| node.id);
         let nodes = nodes.into_iter().map(|node| (node.state, node.events)).unzip();
-        self.partitions =
-            Partitions::new(self.fabric, nodes, active.min(self.threads), &mut self.pool);
+        let shape = (active.min(self.threads), self.partitions.work_of_a_step());
+        self.partitions = Partitions::new(self.fabric, nodes, shape, &mut self.pool);
         (self.resize_time, self.time_since_resize) = (began.elapsed(), Duration::ZERO);
     }
 }
@@ -185,10 +193,13 @@ impl Executor for ThreadExecutor<'_> {
             // The tuner's trials of fewer threads must not take longer than that.
             horizon.recede_until(began + time / self.threads as u32);
         }
-        let busy_time = self.partitions.run(horizon, &mut self.pool);
+        let slept = self.pool.time_asleep();
+        let TaskTime { busy: busy_time, stalled } = self.partitions.run(horizon, &mut self.pool);
         let report = self.gather(|scheduler| scheduler.report(horizon.time()));
-        // This thread sleeps whenever it waits long for another, so its share of a core stands for all.
-        let min_cpu_time = cpu_began.elapsed();
+        // All threads wait for one that loses its core during a task, and for this one at any time.
+        let available = cpu_began.elapsed() + (self.pool.time_asleep() - slept);
+        let min_cpu_time = available.saturating_sub(stalled);
+        self.pool.set_crowded(stalled > available / CROWDED_FROM);
         let cpu_time = min_cpu_time * self.partitions.threads as u32;
         let usage = CpuUsage { cpu_time, min_cpu_time, busy_time };
         let sent = report.progress.transmissions;

@@ -19,6 +19,8 @@ const BACKOFF_FACTOR: u32 = 60;
 /// Replaces [`BACKOFF_FACTOR`] if the load has changed since the last trial, or if a thread is
 /// starved.
 const SHORT_BACKOFF_FACTOR: u32 = 8;
+/// Fewer threads are tried only once the present ones have been inefficient for this many times as long as a change takes.
+const INEFFICIENT_TIME_PER_RESIZE: u32 = 20;
 /// The load has changed if the work in an epoch has grown or shrunk by this factor.
 const LOAD_CHANGE_FACTOR: f64 = 3.0;
 /// A trial of fewer threads must be this much faster to succeed. Measured speeds differ by this
@@ -102,6 +104,7 @@ pub(super) struct ThreadTuner {
     /// The load just before the last trial, for detecting that it has changed.
     work_per_epoch: f64,
     time_since_trial: Duration,
+    time_since_efficient: Duration,
 }
 
 impl ThreadTuner {
@@ -119,6 +122,7 @@ impl ThreadTuner {
             trial_cost: Duration::ZERO,
             work_per_epoch: 1.0,
             time_since_trial: Duration::ZERO,
+            time_since_efficient: Duration::ZERO,
         }
     }
 
@@ -164,7 +168,7 @@ impl ThreadTuner {
         } else {
             match self.baseline.take() {
                 Some((baseline, before)) => self.finish_trial(baseline, before, resize_time),
-                None => self.consider_trial(),
+                None => self.consider_trial(resize_time),
             }
         };
         self.sample = Sample::default();
@@ -180,13 +184,15 @@ impl ThreadTuner {
     /// returns the number of threads to continue with.
     fn finish_trial(&mut self, baseline: usize, before: Sample, resize_time: Duration) -> usize {
         let gain = self.sample.speed() / before.speed();
+        // The load changes so fast that speeds often mislead, and efficient threads are seldom too many.
+        let are_more_efficient = self.threads > baseline && self.is_efficient() && !self.is_slow();
         let failures = &mut self.failures[usize::from(self.threads > baseline)];
         // If the load changed during the trial, the comparison proved nothing. Remembering the load
         // from before the trial makes that change shorten the next backoff.
         self.work_per_epoch = before.work_per_epoch();
         self.time_since_trial = Duration::ZERO;
         let needed_gain = if self.threads > baseline { 1.0 } else { MIN_GAIN_FOR_FEWER_THREADS };
-        if gain >= needed_gain {
+        if gain >= needed_gain || are_more_efficient {
             *failures = 0;
             self.trial_cost = Duration::ZERO;
             // Fewer threads may have won only because the load eased during the trial, so the next
@@ -200,23 +206,40 @@ impl ThreadTuner {
         baseline
     }
 
+    fn is_starved(&self) -> bool {
+        self.sample.usage.min_cpu_time < self.sample.wall.mul_f64(STARVED_BELOW)
+    }
+
+    fn is_slow(&self) -> bool {
+        self.sample.usage.busy_time < self.sample.wall.mul_f64(SLOW_BELOW)
+    }
+
+    fn is_efficient(&self) -> bool {
+        let least = self.sample.wall.mul_f64(self.threads as f64 * BUSY_ABOVE);
+        self.threads > 1 && self.sample.usage.busy_time > least && !self.is_starved()
+    }
+
     /// Starts a trial if one is due, and returns the number of threads to continue with.
-    fn consider_trial(&mut self) -> usize {
+    fn consider_trial(&mut self, resize_time: Duration) -> usize {
         self.time_since_trial += self.sample.wall;
         let change = self.sample.work_per_epoch() / self.work_per_epoch;
-        let CpuUsage { cpu_time, min_cpu_time, busy_time } = self.sample.usage;
-        let cores = cpu_time.div_duration_f64(self.sample.wall);
-        let is_starved = min_cpu_time < self.sample.wall.mul_f64(STARVED_BELOW);
+        let cores = self.sample.usage.cpu_time.div_duration_f64(self.sample.wall);
+        let (is_starved, is_efficient) = (self.is_starved(), self.is_efficient());
         let has_load_changed = !(1.0 / LOAD_CHANGE_FACTOR..LOAD_CHANGE_FACTOR).contains(&change);
-        let is_busy = busy_time > self.sample.wall.mul_f64(self.threads as f64 * BUSY_ABOVE);
-        let is_efficient = self.threads > 1 && is_busy && !is_starved;
+        self.time_since_efficient = if is_efficient {
+            Duration::ZERO
+        } else {
+            self.time_since_efficient + self.sample.wall
+        };
+        let was_efficient = self.threads > 1
+            && self.time_since_efficient < resize_time * INEFFICIENT_TIME_PER_RESIZE;
         let backoff = match (has_load_changed || is_starved, is_efficient) {
             (true, _) => SHORT_BACKOFF_FACTOR,
             (false, true) => BACKOFF_FACTOR.min(SHORT_BACKOFF_FACTOR << self.failures[1].min(3)),
             (false, false) => BACKOFF_FACTOR,
         };
-        let is_best_possible =
-            self.threads == self.max_threads && (is_efficient || self.max_threads == 1);
+        let is_best_possible = self.threads == self.max_threads
+            && (is_efficient || was_efficient || self.max_threads == 1);
         if is_best_possible || self.time_since_trial < self.trial_cost * backoff {
             return self.threads;
         }
@@ -233,7 +256,7 @@ impl ThreadTuner {
             let step = (self.threads as f64 * change.max(1.0)) as usize;
             return self.threads + (step.min(self.max_threads - self.threads) >> attempt).max(1);
         }
-        let is_slow = busy_time < self.sample.wall.mul_f64(SLOW_BELOW);
+        let is_slow = self.is_slow();
         match attempt {
             0 if is_starved => (cores as usize).clamp(1, self.threads - 1),
             0 if is_slow => 1,
@@ -307,6 +330,16 @@ mod tests {
             let slowdown = slowdown(&[(2_000, 500_000, free_cores)]);
             assert!(slowdown < 1.3, "{slowdown} with {free_cores} cores");
         }
+    }
+
+    #[test]
+    fn a_trial_of_more_threads_that_are_kept_busy_succeeds_although_the_load_has_become_dearer() {
+        let (mut tuner, resize_time) = (ThreadTuner::new(16, 32), Duration::from_millis(1));
+        let trial = (0..100).find_map(|_| tuner.observe(epoch(500_000, 16, 32), resize_time));
+        assert_eq!(trial, Some(32));
+
+        let dearer = Sample { transmissions: 200_000, ..epoch(500_000, 32, 32) };
+        assert!((0..1000).all(|_| tuner.observe(dearer, resize_time).is_none()));
     }
 
     #[test]

@@ -237,7 +237,7 @@ mod tests {
         let start = Time::ZERO + Duration::from_picos((1 << 32) - 1_000);
         for count in [0, 1, 2, 13, 14, 100, 3_000, 140_000] {
             for (spread, window) in [(1, 5), (40, 20), (2_000_000, 1_500_000), (1 << 31, 1 << 40)] {
-                let mut inboxes = Inboxes::new(2, vec![0, 1]);
+                let mut inboxes = Inboxes::new([0, 1].into(), 0..2);
                 inboxes.advance_base(start);
                 let mut expected = Vec::from_iter((0..count).map(|_| {
                     let at = start + Duration::from_picos(random.below(spread) as u64);
