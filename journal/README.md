@@ -155,6 +155,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1240 [Where a run's figures so far come from](1240-figures-so-far.md)
 - 1241 [The time left](1241-the-time-left.md)
 - 1290 [The slices take just over half their time, and whole commands gain up to a quarter](1290-the-new-core-against-its-goals.md)
+- 1320 [Mail in one batch](1320-mail-in-one-batch.md)
+- 1321 [Tiers side by side, and partitions by rail](1321-tiers-side-by-side.md)
 
 ## The fluid and sampled engines
 
