@@ -284,13 +284,9 @@ impl Receiver {
         self.qps.get(&qp).map_or(Bytes::ZERO, |state| state.rcv_nxt)
     }
 
-    /// Returns how many bytes have arrived in order from each sender, summed over its QPs.
-    pub fn arrived_by_sender(&self) -> BTreeMap<NodeId, Bytes> {
-        let mut arrived = BTreeMap::new();
-        for ((src, _), state) in self.qps.iter() {
-            *arrived.entry(src).or_default() += state.rcv_nxt;
-        }
-        arrived
+    /// Iterates over the sender of each QP, with the bytes that have arrived on it in order. The QPs are in no particular order.
+    pub fn arrived_by_qp(&self) -> impl Iterator<Item = (NodeId, Bytes)> {
+        self.qps.iter().map(|((src, _), state)| (src, state.rcv_nxt))
     }
 
     /// Forgets every partly received message, as a crash does. Delivered messages are remembered,

@@ -29,8 +29,8 @@ pub(super) struct ThroughputMeter {
     last_reading: Time,
     /// How much had arrived from each sender at the last reading.
     at_last_reading: BTreeMap<NodeId, Bytes>,
-    /// How much had arrived from each sender at the last barrier.
-    at_last_barrier: BTreeMap<NodeId, Bytes>,
+    /// How much had arrived on each QP at the last barrier, with its sender. Few barriers have a reading, which adds them up.
+    at_last_barrier: Vec<(NodeId, Bytes)>,
 }
 
 impl ThroughputMeter {
@@ -45,7 +45,7 @@ impl ThroughputMeter {
             self.record(cx);
         }
         cx.now = now;
-        self.at_last_barrier = receiver.arrived_by_sender();
+        self.at_last_barrier = receiver.arrived_by_qp().collect();
         if self.next_reading(epoch) == now {
             self.record(cx);
         }
@@ -53,7 +53,7 @@ impl ThroughputMeter {
 
     /// Takes the last reading of a run.
     pub fn finish(&mut self, receiver: &Receiver, cx: &mut Context<'_>) {
-        self.at_last_barrier = receiver.arrived_by_sender();
+        self.at_last_barrier = receiver.arrived_by_qp().collect();
         self.record(cx);
     }
 
@@ -68,7 +68,11 @@ impl ThroughputMeter {
     /// Records how much arrived from each sender between the last reading and the last barrier.
     fn record(&mut self, cx: &mut Context<'_>) {
         let since = std::mem::replace(&mut self.last_reading, cx.now);
-        for (&src, total) in &self.at_last_barrier {
+        let mut totals = BTreeMap::<_, Bytes>::new();
+        self.at_last_barrier
+            .iter()
+            .for_each(|&(src, bytes)| *totals.entry(src).or_default() += bytes);
+        for (&src, total) in &totals {
             // A total can fall, because a crash discards partly received messages.
             let before = self.at_last_reading.get(&src).copied().unwrap_or_default();
             let bytes = total.saturating_sub(before);
@@ -77,6 +81,6 @@ impl ThroughputMeter {
                 cx.record(Event::Metered { src, since, bytes });
             }
         }
-        self.at_last_reading.clone_from(&self.at_last_barrier);
+        self.at_last_reading = totals;
     }
 }
