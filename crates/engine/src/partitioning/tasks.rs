@@ -22,7 +22,7 @@ const MAX_MORE_STEPS: u64 = 8;
 
 /// A thread's share of all the work is divided into at most about this many partitions. More would balance
 /// better, but would exchange more mail.
-const MAX_PARTITIONS_PER_THREAD: f64 = 8.0;
+const MAX_PARTITIONS_PER_THREAD: f64 = 16.0;
 /// A partition takes a few microseconds in each step whatever it does, so it should have this much work.
 const LEAST_WORK_OF_A_STEP: Duration = Duration::from_micros(12);
 const MAX_PARTITIONS_OF_A_TIER: usize = Partitioning::MAX_FOR_THREADS / 4;

@@ -45,6 +45,9 @@ const RUNS_PER_CHANGE_OF_SHARE: u32 = 15;
 /// A long epoch gets a barrier after this much wall time, divided by the threads that the run may use.
 /// A run can then be stopped soon, its records take little memory, and barriers take little of its time.
 const THREAD_TIME_BETWEEN_BARRIERS: Duration = Duration::from_millis(500);
+/// A barrier cuts a window short and checks every node that has run, which takes a large fabric several milliseconds.
+/// So barriers are this far apart on any number of threads, once new partitions have been measured for as long.
+const LEAST_TIME_BETWEEN_BARRIERS: Duration = Duration::from_millis(200);
 /// A run with a script is a test of what must not depend on the placement, so it has many such barriers.
 const THREAD_TIME_BETWEEN_SCRIPTED_BARRIERS: Duration = Duration::from_micros(300);
 
@@ -188,10 +191,12 @@ impl Executor for ThreadExecutor<'_> {
         let (began, cpu_began) = (Instant::now(), ThreadTime::now());
         // The first barrier comes early, because nothing is measured before it.
         if self.transmissions.is_some() {
-            let time = scripted
-                .map_or(THREAD_TIME_BETWEEN_BARRIERS, |_| THREAD_TIME_BETWEEN_SCRIPTED_BARRIERS);
-            // The tuner's trials of fewer threads must not take longer than that.
-            horizon.recede_until(began + time / self.threads as u32);
+            let threads = self.threads as u32;
+            let least = LEAST_TIME_BETWEEN_BARRIERS.min(self.time_since_resize);
+            let usual = (THREAD_TIME_BETWEEN_BARRIERS / threads).max(least);
+            horizon.recede_until(
+                began + scripted.map_or(usual, |_| THREAD_TIME_BETWEEN_SCRIPTED_BARRIERS / threads),
+            );
         }
         let slept = self.pool.time_asleep();
         let TaskTime { busy: busy_time, stalled } = self.partitions.run(horizon, &mut self.pool);

@@ -32,6 +32,8 @@ const STARVED_BELOW: f64 = 0.7;
 /// If the threads simulate, rather than wait, for more than this fraction of the time, fewer
 /// threads are unlikely to be faster.
 const BUSY_ABOVE: f64 = 0.35;
+/// The same holds if more than this many threads simulate at a time, since one that waits holds nobody up.
+const BUSY_THREADS_ABOVE: f64 = 4.0;
 /// If fewer than this many threads simulate at a time, a single thread might be faster, because it
 /// has everything in its cache. Such a run tries one thread first, and half its threads next.
 const SLOW_BELOW: f64 = 2.5;
@@ -215,7 +217,8 @@ impl ThreadTuner {
     }
 
     fn is_efficient(&self) -> bool {
-        let least = self.sample.wall.mul_f64(self.threads as f64 * BUSY_ABOVE);
+        let least =
+            self.sample.wall.mul_f64((self.threads as f64 * BUSY_ABOVE).min(BUSY_THREADS_ABOVE));
         self.threads > 1 && self.sample.usage.busy_time > least && !self.is_starved()
     }
 
