@@ -31,8 +31,11 @@ A scenario that gives each GPU several NICs, which together exceed its kind's PC
 ## What failed
 
 The engine gives links from hosts a longer lookahead until the first time at which a host can send a PFC frame. It knew of slow receivers and of faults, but not of PCIe, so an XOFF came too late for its window.
-A directed test showed that at once. The campaign showed it in only 2 of 1,440 seeds, because nearly all have an early fault at some host. Both seeds are kept.
+A directed test showed that at once. The campaign showed it in only 2 of 1,440 seeds, because nearly all have an early fault at some host. Both seeds are kept, and all 1,440 now pass.
 
 ## What it costs
+
+Runs without these limits keep their digests. Four example scenarios execute 0.1 to 0.5% more instructions, and `incast.toml`, which has only 34,000 transmissions, 1.4% more.
+With a PCIe limit below its links, `rails.toml` takes about twice the CPU time (3.9 s against 1.8 s, one run each).
 
 The fluid model refuses the two faults, and a PCIe limit that is below a GPU's links.

@@ -125,8 +125,7 @@ impl KeyClass {
                 return Some(of_load(list, rest));
             }
             ["topology", table, name] if LINK_TABLES.contains(&table) => format!("topology.{name}"),
-            ["switch", "leaf" | "spine" | "core", ref rest @ ..]
-            | ["switch", "named", _, ref rest @ ..] => {
+            ["switch", "leaf" | "spine" | "core" | "named", ref rest @ ..] => {
                 format!("switch.{}", rest.join("."))
             }
             _ => key.name.clone(),
@@ -214,6 +213,9 @@ mod tests {
             ("scheme.hpcc.set.switch.latency", KeyClass::Assumption),
             ("scheme.dcqcn.rpg_ai_rate", SETTING),
             ("switch.ecn.by_rate.400Gbps.kmin", SETTING),
+            ("switch.spine.ecn.by_rate.400Gbps.kmin", SETTING),
+            ("switch.named.tor-b.ecn.enabled", SETTING),
+            ("switch.named.7.buffer", HARDWARE),
             ("topology.spine_uplinks", HARDWARE),
             ("topology.links.2.loss", KeyClass::Assumption),
             ("topology.cables.2.headroom", SETTING),

@@ -1,6 +1,9 @@
 //! Dotted keys, in a form in which different spellings of one key can be compared.
 
-use fabric_scenario::canonical_key;
+use std::collections::BTreeSet;
+use std::sync::LazyLock;
+
+use fabric_scenario::{all_keys, canonical_key};
 
 /// The lists of tables that describe loads.
 pub(crate) const LOAD_LISTS: [&str; 7] =
@@ -11,10 +14,10 @@ pub(crate) const LOAD_LISTS: [&str; 7] =
 pub(crate) struct KeyPath {
     /// The scheme that it is for, if it is a parameter or is in a scheme's `set` table.
     pub label: Option<String>,
-    /// The names on its path, without the label, the number of an item or a port's speed. A
-    /// scheme's parameter is directly under `scheme`.
+    /// The names on its path, without the label, the number of an item, a switch's name or a port's
+    /// speed. A scheme's parameter is directly under `scheme`.
     pub name: String,
-    /// The number of the item of a list, or the port's speed, if it names one.
+    /// The number of the item of a list, the switch's name or else the port's speed, if it has one.
     item: Option<String>,
 }
 
@@ -27,10 +30,9 @@ impl KeyPath {
             ["scheme", label, rest @ ..] => (Some(label), [&["scheme"], rest].concat()),
             rest => (None, rest.to_vec()),
         };
-        let item = if path.starts_with(&["switch", "ecn", "by_rate"]) {
-            path.remove(2);
-            let has_speed = path.get(2).is_some_and(|it| it.starts_with(char::is_numeric));
-            has_speed.then(|| path.remove(2))
+        let item = if path.starts_with(&["switch"]) {
+            let switch = take_switch(&mut path);
+            switch.or(take_speed(&mut path))
         } else {
             let number = path.iter().position(|name| name.parse::<usize>().is_ok());
             number.map(|position| path.remove(position))
@@ -76,10 +78,26 @@ impl KeyPath {
         }
     }
 
-    /// Returns false only if the two keys name different items of a list, or different speeds.
+    /// Returns false only if the two keys name different items of a list, switches or speeds.
     pub fn shares_item(&self, other: &Self) -> bool {
         self.item.is_none() || other.item.is_none() || self.item == other.item
     }
+}
+
+/// Removes the switch's name from a key in `[switch.named.NAME]`. [`all_keys`] leaves the name out.
+fn take_switch<'a>(path: &mut Vec<&'a str>) -> Option<&'a str> {
+    static KEYS: LazyLock<BTreeSet<String>> = LazyLock::new(all_keys);
+    let has_name =
+        matches!(path[..], ["switch", "named", _, ..]) && !KEYS.contains(&path.join("."));
+    has_name.then(|| path.remove(2))
+}
+
+/// Removes `by_rate` and the speed that follows it, and returns the speed.
+fn take_speed<'a>(path: &mut Vec<&'a str>) -> Option<&'a str> {
+    let position = path.windows(2).position(|names| names == ["ecn", "by_rate"])? + 1;
+    path.remove(position);
+    let has_speed = path.get(position).is_some_and(|it| it.starts_with(char::is_numeric));
+    has_speed.then(|| path.remove(position))
 }
 
 #[cfg(test)]
@@ -96,6 +114,10 @@ mod tests {
             ("scheme.dcqcn", "scheme.hpcc.additive_increase", false),
             ("reads.priority", "reads.1.priority", true),
             ("reads.0.priority", "reads.1.priority", false),
+            ("switch.leaf.ecn.kmin", "switch.leaf.ecn.by_rate.400Gbps.kmin", true),
+            ("switch.named.tor-a", "switch.named.tor-a.ecn.by_rate.400Gbps.kmin", true),
+            ("switch.named.tor-a.alpha", "switch.named.tor-b.alpha", false),
+            ("switch.named.alpha.buffer", "switch.named.buffer", true),
             ("switch.alpha", "switch.alpha_scales_with_rate", false),
         ] {
             assert_eq!(KeyPath::new(a).overlaps(&KeyPath::new(b)), overlap, "{a} and {b}");
