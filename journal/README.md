@@ -86,6 +86,13 @@ One file for each design decision: the problem, the options with their numbers, 
 - 990 [A clear-to-send inside a domain is one event](990-a-clear-to-send-in-one-event.md)
 - 991 [One driver for `[[training]]` and `[[jobs]]` was built, and lost](991-one-driver-for-training-and-jobs.md)
 - 992 [NSCC's shares and the phase of a cable](992-nsccs-shares-and-the-phase-of-a-cable.md)
+- 1420 [1420: NVIDIA's open RTT control, and not a guess at ZTR-RTT](1420-nvidias-open-rtt-control.md)
+- 1421 [1421: Switches that send CNPs](1421-switches-that-send-cnps.md)
+- 1422 [1422: Credit-based flow control as a source of pauses](1422-credit-based-flow-control.md)
+- 1440 [1440: One switch that differs, from the import to the verdict](1440-one-switch-that-differs.md)
+- 1441 [1441: The operator's names for ports](1441-the-operators-names-for-ports.md)
+- 1442 [1442: A host that is slower than its links](1442-a-host-that-is-slower-than-its-links.md)
+- 1443 [1443: A storm of one priority, the action `forward`, and reads among all hosts](1443-a-storm-of-one-priority-and-the-action-forward.md)
 
 ## The packet engine, commands and run folders
 
@@ -213,6 +220,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1203 [The speed of the fluid pass](1203-the-speed-of-the-pass.md)
 - 1260 [Where the time of the main job goes](1260-where-the-time-of-the-main-job-goes.md)
 - 1261 [Every packet of `hall-16k`](1261-every-packet-of-the-hall.md)
+- 1340 [One pool of cores](1340-one-pool-of-cores.md)
 
 ## Metrics, verdicts, causes and pages
 
@@ -341,6 +349,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1220 [Runs that move](1220-runs-that-move.md)
 - 1221 [Measuring moves and large sweeps](1221-measuring-moves-and-large-sweeps.md)
 - 1270 [An outside check of runs that move](1270-checking-runs-that-move.md)
+- 1400 [A thousand workers with long runs](1400-a-thousand-workers.md)
+- 1401 [Workers analyse their runs](1401-workers-analyse-their-runs.md)
 
 ## The live fabric
 

@@ -88,6 +88,8 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [Two servers got a ring where NCCL takes a tree](two-servers-never-get-nccls-tree.md)
 - [A small worker ended an attempt that it had not joined](follower-ends-an-attempt-before-it-has-joined.md)
 - [Under `credit` and `rccc`, a reply moved the grants of another QP](a-reply-moves-the-grants-of-another-qp.md)
+- [An outage in the middle of a move counted as two losses](an-outage-during-a-move-counts-twice.md)
+- [Incasts whose receiver and senders were both drawn from all hosts were refused](incasts-among-all-hosts-are-refused.md)
 
 ## The packet engine, commands and run folders
 
@@ -640,6 +642,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [`calibrate` took a full send queue for a slow NIC](calibrate-takes-a-full-send-queue-for-a-slow-nic.md)
 - [The import read five of NCCL's numbers as only older versions do](import-cuts-a-retry-count-that-nccl-now-ignores.md)
 - [The import left out NCCL's current names for its limits on channels](import-leaves-out-nccls-current-names-for-channels.md)
+- [A SONiC watchdog with the action `forward` was imported as none](sonic-watchdog-that-forwards-cannot-be-simulated.md)
 
 ## Python, the library and plug-ins
 
@@ -913,6 +916,8 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A sweep that was handed over failed if another departing server had its files](handed-over-sweep-fails-if-another-server-has-its-files.md)
 - [A move during a short outage of the servers lost the run's work](a-move-during-a-short-outage-loses-the-runs-work.md)
 - [A run that took turns with another owner's never ended](a-run-that-takes-turns-never-ends.md)
+- [A run was handed on although no server had room for its checkpoint](a-run-is-handed-on-without-room-for-its-checkpoint.md)
+- [A run moved to a broken machine again and again](a-run-moves-to-a-broken-machine-again-and-again.md)
 
 ## The live fabric
 
