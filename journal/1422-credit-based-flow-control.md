@@ -41,7 +41,8 @@ Kestrel under `dcqcn`, on seeds 1, 2 and 3:
 
 The CPU times are from a busy machine. Every packet takes the general path and causes a control frame, and no function of the loop has over 7% of the profile. A congested port pauses after each frame, so Kestrel's table of pauses has 11 MB.
 
-Seeds 0 to 229 of the campaign with faults kept every promise, and their results across placements and checkpoints.
+Seeds 0 to 229 of the campaign with faults kept every promise, and their results across placements and checkpoints, and so did 100 seeds on rails and planes.
+Seeds 0 to 319 of the campaign of tight bounds kept the bound or were refused for good reason. Of the last 300, the watchdog served 173, and 2 were refused.
 
 ## The cost to other runs
 

@@ -13,13 +13,14 @@ SCENARIOS = 96
 # Half of them each. With the first a message fails sooner; with the default a lasting fault has longer to do harm.
 GIVE_UP_AFTER = ["200ms", "1s"]
 PLACEMENTS = [("--threads", 2), ("--threads", 5), ("--processes", 2), ("--processes", 3), ("--processes", "per-node")]
-LATER_SCHEMES = ["rccc", "doca-rtt"]
-# Settings that were added later, each with the schemes that it is tried under. They get cases of their own too.
-LATER_SETTINGS = {
+LATER_SCHEMES = ["rccc"]
+# Features that were added later still, each with its settings and its schemes. They get cases of their own too.
+LATER_FEATURES = {
+    "doca-rtt": ([], ["doca-rtt"]),
     "fast-cnp": (["switch.fast_cnp.enabled=true", "switch.ecn.kmin=20kB"], ["dcqcn", "doca-rtt"]),
     "cbfc": (["cbfc.enabled=true", "switch.queue_limit=none"], ["pfc-only", "dcqcn"]),
 }
-CASES_OF_A_SETTING = 4
+CASES_OF_A_FEATURE = 4
 # Runs that must break a promise and say so. Without them, a model that cannot drop or freeze would pass.
 CONTROLS = {
     "too-little-headroom": ("incast", "switch.headroom=10kB", ["folders.no_overflow"]),
@@ -32,7 +33,8 @@ CONTROLS = {
 def audit(recorder, options):
     schemes = [scheme["name"] for scheme in json.loads(Command("schemes", "--json").must_succeed().text)]
     # A scheme that was added later gets cases of its own, so that the earlier cases keep their schemes.
-    in_turn, first_later = [scheme for scheme in schemes if scheme not in LATER_SCHEMES], SCENARIOS * options.rounds
+    in_turn = [scheme for scheme in schemes if scheme not in [*LATER_SCHEMES, *LATER_FEATURES]]
+    first_later = SCENARIOS * options.rounds
     later = range(first_later, first_later + SCENARIOS, len(in_turn))
 
     def drawn(number):
@@ -40,10 +42,10 @@ def audit(recorder, options):
         give_up_after = GIVE_UP_AFTER[number % SCENARIOS * len(GIVE_UP_AFTER) // SCENARIOS]
         draw_and_run(number, choices[number % len(choices)], give_up_after, [])
 
-    def with_setting(case: tuple[str, int]) -> None:
+    def with_feature(case: tuple[str, int]) -> None:
         name, number = case
-        settings, choices = LATER_SETTINGS[name]
-        give_up_after = GIVE_UP_AFTER[number * len(GIVE_UP_AFTER) // CASES_OF_A_SETTING]
+        settings, choices = LATER_FEATURES[name]
+        give_up_after = GIVE_UP_AFTER[number * len(GIVE_UP_AFTER) // CASES_OF_A_FEATURE]
         draw_and_run(f"{name}-{number}", choices[number % len(choices)], give_up_after, settings)
 
     def draw_and_run(name: int | str, scheme: str, give_up_after: str, settings: list[str]) -> None:
@@ -59,11 +61,11 @@ def audit(recorder, options):
         words = [scenario, "--scheme", "dcqcn", "--set", setting, "--threads", 1]
         run(recorder, case, words, "dcqcn", "reference", must_break=must_break)
 
-    of_settings = [(name, number) for name in LATER_SETTINGS for number in range(CASES_OF_A_SETTING)]
-    print(f"  {first_later + len(later) + len(of_settings)} scenarios with faults", flush=True)
+    of_features = [(name, number) for name in LATER_FEATURES for number in range(CASES_OF_A_FEATURE)]
+    print(f"  {first_later + len(later) + len(of_features)} scenarios with faults", flush=True)
     side_by_side(control, CONTROLS, at_once=4)
     side_by_side(drawn, [*range(first_later), *later], at_once=4)
-    side_by_side(with_setting, of_settings, at_once=4)
+    side_by_side(with_feature, of_features, at_once=4)
 
 
 def run(recorder, case, words, scheme, role, inputs=None, must_break=None):

@@ -17,7 +17,9 @@ use fabric_study::{PreparedRun, Recovery};
 
 use crate::campaign::{Troubles, needless_failures, troubles, try_all, try_on_test_dir};
 use crate::harness::TestDir;
-use crate::random_scenario::combined::{write_combined, write_with_cbfc, write_with_fast_cnp};
+use crate::random_scenario::combined::{
+    write_combined, write_on_rails_with_cbfc, write_with_cbfc, write_with_fast_cnp,
+};
 use crate::random_scenario::incasts::write_trimmed_incast;
 use crate::random_scenario::rails::write_on_rails;
 use crate::random_scenario::seeds;
@@ -51,6 +53,13 @@ fn switches_that_send_cnps_keep_the_promises_and_their_result_across_placements(
 #[test]
 fn credits_in_place_of_pfc_keep_the_promises_and_their_result_across_placements() {
     try_all(seeds("CBFC_SEEDS", 0..30), |seed| try_seed_of("CBFC_SEEDS", seed, write_with_cbfc));
+}
+
+/// `CBFC_RAIL_SEEDS=0..1000` tries other seeds.
+#[test]
+fn credits_and_the_cnps_of_switches_keep_the_promises_on_rails_and_planes() {
+    let try_seed = |seed| try_seed_of("CBFC_RAIL_SEEDS", seed, write_on_rails_with_cbfc);
+    try_all(seeds("CBFC_RAIL_SEEDS", 0..12), try_seed);
 }
 
 /// `WRITE_SEEDS=0..1000` tries other seeds.

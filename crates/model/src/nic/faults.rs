@@ -50,6 +50,12 @@ impl Nic {
             }
             _ => {}
         }
+        self.leave_paused_ports(cx);
+    }
+
+    /// Moves the QPs that spray away from the ports that are paused.
+    #[inline(always)]
+    pub(super) fn leave_paused_ports(&mut self, cx: &mut Context<'_>) {
         if self.tx_ports.len() > 1 && cx.fabric.settings.nic.sprays_over_ports() {
             self.sender.leave_paused_ports(&mut self.tx_ports, cx);
         }

@@ -270,6 +270,10 @@ impl Nic {
             if matches!(control, Control::CreditReturn { .. } | Control::Hello { .. }) {
                 self.on_link_credits_settled(port, cx);
             }
+            // A peer in a pause storm takes its credits back, which pauses the port without a timer.
+            if matches!(control, Control::CreditsFreed { .. }) {
+                self.leave_paused_ports(cx);
+            }
             self.schedule_tx(cx);
         }
         self.update_slow_path_timer();

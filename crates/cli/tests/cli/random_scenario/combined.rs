@@ -86,6 +86,15 @@ pub fn write_with_cbfc(test_dir: &TestDir, seed: u64) -> (Scenario, &'static str
     write_combined_with(test_dir, seed, &schemes, Draft::draw_cbfc)
 }
 
+/// Does likewise on rails and planes, with both fast CNP and credits.
+pub fn write_on_rails_with_cbfc(test_dir: &TestDir, seed: u64) -> (Scenario, &'static str) {
+    let (_, scheme) = super::rails::write_on_rails(test_dir, seed);
+    redraw(test_dir, seed, scheme, |draft| {
+        draft.draw_cbfc();
+        draft.draw_fast_cnp();
+    })
+}
+
 fn write_combined_with(
     test_dir: &TestDir,
     seed: u64,
@@ -93,6 +102,16 @@ fn write_combined_with(
     draw_more: fn(&mut Draft),
 ) -> (Scenario, &'static str) {
     let (_, scheme) = super::write_with_faults_under(test_dir, seed, schemes);
+    redraw(test_dir, seed, scheme, draw_more)
+}
+
+/// Replaces the settings of the `scenario.toml` that has been written.
+fn redraw(
+    test_dir: &TestDir,
+    seed: u64,
+    scheme: &'static str,
+    draw_more: fn(&mut Draft),
+) -> (Scenario, &'static str) {
     let text = std::fs::read_to_string(test_dir.path("scenario.toml")).unwrap();
     let mut draft = Draft { table: text.parse().unwrap(), rng: Rng::with_seed(!seed) };
     let [bound_us, buffer_kb] = ["watchdog.bound", "switch.buffer"].map(|key| {
