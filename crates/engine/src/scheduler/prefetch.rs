@@ -8,8 +8,12 @@ use fabric_model::{ComingRun, Forecast, Node, prefetch};
 
 use super::{NodeSlot, Scheduler};
 
-/// At most this many nodes fit in a core's cache.
-pub(crate) const MAX_CACHED_NODES: usize = 200;
+/// At most this many nodes surely fit in a core's cache. Prefetching costs under a tenth if they do, and gains a
+/// fifth if they do not.
+pub(crate) const MAX_CACHED_NODES: usize = 48;
+
+/// The inboxes of a group of hosts are prefetched only if it has at most this many.
+const MAX_PREFETCHED_INBOXES: usize = 200;
 
 /// At most this many entries of an inbox are prefetched. The hardware picks up a longer sequence.
 const USUAL_ENTRIES: usize = 48;
@@ -91,7 +95,7 @@ impl Scheduler<'_> {
 
     /// Prefetches the places in the inboxes of these `hosts` at which their leaves will put packets.
     pub(super) fn prefetch_inboxes(&self, hosts: Range<usize>) {
-        if !self.is_cached && hosts.len() <= MAX_CACHED_NODES {
+        if !self.is_cached && hosts.len() <= MAX_PREFETCHED_INBOXES {
             for index in hosts {
                 let entries = &self.outbox.inboxes[index].entries;
                 fabric_model::prefetch_start(&entries[entries.len()..]);
