@@ -16,7 +16,6 @@
 - Threads pass spare packets to each other 512 at a time.
 - Out-of-band events cross partitions by value, as they already did within one.
 - Steps with little work get fewer partitions, because a task costs a few microseconds whatever it does.
-- The caller prefetches the results of finished tasks while it waits for the last ones.
 
 Moving an item out of a batch without writing to it takes `unsafe`. It is confined to the exchange, whose interface is safe: a party has one endpoint, and that sends and receives once in a round.
 
@@ -43,4 +42,5 @@ One partition for each thread and tier, in place of eight for each thread, took 
 |---|---|
 | Sorting indices first, so that the batch is written in order | The same time on four threads, with one more pass and one more unsafe line |
 | No prefetching for writing while the items are counted | Sending took 1.86 s in place of 1.23 on `hall-rings`. On four threads it made no difference, which is why journal 1142 saw none |
+| The caller prefetches the results of finished tasks while it waits for the last six. It is in commit 022186eb | The time between steps stayed at 6 to 10 µs, on three loads |
 | An allocator with 32 arenas that returns no memory | 1.13 s against 1.12 on `hall-quiet` |

@@ -26,9 +26,6 @@ const WAITING_TIME: Duration = Duration::from_micros(300);
 /// After this long, a helper that polls offers its core to other programs. It holds no task, so nobody waits for it.
 const SPINNING_TIME: Duration = Duration::from_micros(20);
 
-/// See [`Pool::run_each`].
-const LAST_FEW_TASKS: usize = 6;
-
 const SPINS_BETWEEN_CLOCK_READS: u32 = 64;
 
 type Job<'a> = &'a (dyn Fn(usize) + Sync);
@@ -109,18 +106,11 @@ impl Pool {
     /// Calls `job` once with each of the `tasks`, on so many `threads`, and returns when all calls have.
     /// A task's home is its number modulo `threads`. If a call panics, so does this, once the others have ended.
     pub fn run(&mut self, threads: usize, tasks: &[usize], job: &(dyn Fn(usize) + Sync)) {
-        self.run_each(threads, tasks.iter().copied(), job, || {});
+        self.run_each(threads, tasks.iter().copied(), job);
     }
 
-    /// Does as [`Self::run`], for `tasks` that are in no list. If the caller must wait for the last few, it calls
-    /// `meanwhile`, which can prefetch what the others have written.
-    pub fn run_each(
-        &mut self,
-        threads: usize,
-        tasks: impl Iterator<Item = usize>,
-        job: Job<'_>,
-        meanwhile: impl FnOnce(),
-    ) {
+    /// Does as [`Self::run`], for `tasks` that are in no list.
+    pub fn run_each(&mut self, threads: usize, tasks: impl Iterator<Item = usize>, job: Job<'_>) {
         let (shared, masks) = (&self.shared, &mut self.masks[..threads]);
         masks.fill(0);
         for task in tasks {
@@ -155,26 +145,17 @@ impl Pool {
             }
         }
         shared.work(0, threads);
-        if self.wait_until_at_most(LAST_FEW_TASKS) > 0 {
-            self.shared.catching_panics(meanwhile);
-            self.wait_until_at_most(0);
-        }
-        let panic = self.shared.panic.lock().expect("nothing panics while it is locked").take();
-        if let Some(panic) = panic {
-            resume_unwind(panic);
-        }
-    }
-
-    /// Waits until at most so many `tasks` are unfinished, and returns how many are.
-    fn wait_until_at_most(&mut self, tasks: usize) -> usize {
-        let unfinished = || self.shared.unfinished.0.load(Acquire);
-        while !spin_until(|| unfinished() <= tasks, self.waiting_time, Duration::MAX) {
+        let has_ended = || shared.unfinished.0.load(Acquire) == 0;
+        while !spin_until(has_ended, self.waiting_time, Duration::MAX) {
             // A thread has a long task or has lost its core, which it may now take over.
             let began = Instant::now();
             std::thread::sleep(WAITING_TIME / 8);
             self.time_asleep += began.elapsed();
         }
-        unfinished()
+        let panic = shared.panic.lock().expect("nothing panics while it is locked").take();
+        if let Some(panic) = panic {
+            resume_unwind(panic);
+        }
     }
 }
 
@@ -203,13 +184,6 @@ impl Shared {
         }
     }
 
-    /// Calls `work`, and keeps the first panic of a phase for its end.
-    fn catching_panics(&self, work: impl FnOnce()) {
-        if let Err(panic) = catch_unwind(AssertUnwindSafe(work)) {
-            self.panic.lock().expect("nothing panics while it is locked").get_or_insert(panic);
-        }
-    }
-
     /// Runs the tasks of the `own` queue, and then those that are left in the other `threads`' queues.
     fn work(&self, own: usize, threads: usize) {
         for home in (own..threads).chain(0..own) {
@@ -225,7 +199,12 @@ impl Shared {
                     #[expect(unsafe_code, reason = "the threads outlive what each phase borrows")]
                     let job = unsafe { *queue.job.load(Relaxed).cast::<Job<'_>>() };
                     let task = bit as usize * queue.threads.load(Relaxed) + home;
-                    self.catching_panics(|| job(task));
+                    if let Err(panic) = catch_unwind(AssertUnwindSafe(|| job(task))) {
+                        self.panic
+                            .lock()
+                            .expect("nothing panics while it is locked")
+                            .get_or_insert(panic);
+                    }
                     done += 1;
                 }
                 tasks &= !(1 << bit);

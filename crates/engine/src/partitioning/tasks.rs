@@ -25,7 +25,6 @@ const MAX_MORE_STEPS: u64 = 8;
 const MAX_PARTITIONS_PER_THREAD: f64 = 16.0;
 /// A partition takes a few microseconds in each step whatever it does, so it should have this much work.
 const LEAST_WORK_OF_A_STEP: Duration = Duration::from_micros(12);
-const MAX_PARTITIONS_OF_A_TIER: usize = Partitioning::MAX_FOR_THREADS / 4;
 
 /// The nodes of one partition.
 #[derive(Clone)]
@@ -57,14 +56,16 @@ impl Partitioning {
             (work.div_duration_f64(LEAST_WORK_OF_A_STEP) / threads as f64)
                 .min(MAX_PARTITIONS_PER_THREAD)
         });
-        let tasks = |units: Vec<Vec<NodeId>>| merge(&units, (threads, per_thread), total, &weight);
+        let tasks = |units: Vec<Vec<NodeId>>, tier| {
+            merge(&units, (threads, per_thread), most_partitions(tier), total, &weight)
+        };
         let of_tier = |tier| {
             let switches = topology.nodes().filter(|&it| topology.tier(it) == tier);
-            tasks(switches.map(|it| vec![it]).collect())
+            tasks(switches.map(|it| vec![it]).collect(), tier)
         };
         let [leaves, spines, cores] = [Tier::Leaf, Tier::Spine, Tier::Core].map(of_tier);
-        let racks = tasks(edge_groups(topology, topology.hosts(), |_| true));
-        let hosts = tasks(units_of_hosts(topology, threads));
+        let racks = tasks(edge_groups(topology, topology.hosts(), |_| true), Tier::Host);
+        let hosts = tasks(units_of_hosts(topology, threads), Tier::Host);
 
         let (whole, whole_time) =
             Self::of_steps([&[&spines], &[&racks, &cores]], threads, topology);
@@ -104,7 +105,17 @@ impl Partitioning {
     }
 }
 
-/// Merges the `units` of one tier into tasks. All tiers together get about so many `per_thread`, each by its share
+/// Returns the most partitions that a `tier` may have. The lower tiers have more of the work.
+fn most_partitions(tier: Tier) -> usize {
+    Partitioning::MAX_FOR_THREADS
+        / match tier {
+            Tier::Host => 2,
+            Tier::Leaf => 4,
+            Tier::Spine | Tier::Core => 8,
+        }
+}
+
+/// Merges the `units` of one tier into at `most` so many tasks. All tiers together get about so many `per_thread`, each by its share
 /// of the `total` weight.
 ///
 /// Every task gets as many units as any other, because the idle ones may be the next to be busy. Neighbours
@@ -112,13 +123,14 @@ impl Partitioning {
 fn merge(
     units: &[Vec<NodeId>],
     (threads, per_thread): (usize, f64),
+    most: usize,
     total: u64,
     weight: impl Fn(NodeId) -> u64,
 ) -> Vec<Task> {
     let weight_of = |nodes: &Vec<NodeId>| nodes.iter().map(|&node| weight(node)).sum::<u64>();
     let share = units.iter().map(weight_of).sum::<u64>() as f64 / total as f64;
     let per_thread = (share * per_thread).round().max(1.0) as usize;
-    let count = (per_thread * threads).min(MAX_PARTITIONS_OF_A_TIER).min(units.len());
+    let count = (per_thread * threads).min(most).min(units.len());
     let task = |number: usize| {
         let nodes = units[number..].iter().step_by(count).flatten().copied().collect();
         Task { weight: weight_of(&nodes), nodes }

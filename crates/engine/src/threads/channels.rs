@@ -147,19 +147,14 @@ impl Channels {
         status.stalled_nanos.store(time.stalled.as_nanos() as u64, Relaxed);
     }
 
-    /// Starts loading what these `partitions` publish, which [`Self::end_step`] reads.
-    pub fn prefetch_results(&self, partitions: &[usize]) {
-        for &partition in partitions {
-            prefetch_start(&self.statuses[partition..]);
-            self.entries.prefetch_notice(partition);
-        }
-    }
-
     /// Ends a step in which these `partitions`, in ascending order, have published. Returns the least position of all,
     /// whose next event includes the mail, and the time of the step's tasks.
     pub fn end_step(&mut self, partitions: &[usize]) -> (Position, TaskTime) {
         let mut least = Position { clocks: LP_TIERS.map(|_| Time::NEVER), next_event: Time::NEVER };
-        self.prefetch_results(partitions);
+        for &partition in partitions {
+            prefetch_start(&self.statuses[partition..]);
+            self.entries.prefetch_notice(partition);
+        }
         self.entries.end_round(partitions);
         self.events.end_round(partitions);
         self.arrivals.end_round(partitions);

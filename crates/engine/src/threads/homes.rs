@@ -33,22 +33,11 @@ impl Homes {
         homes
     }
 
-    /// Calls `job` with each of these `partitions` in one phase of the `pool`. See [`Pool::run_each`].
-    pub fn run(
-        &self,
-        pool: &mut Pool,
-        partitions: &[usize],
-        job: impl Fn(usize) + Sync,
-        meanwhile: impl FnOnce(),
-    ) {
+    /// Calls `job` with each of these `partitions` in one phase of the `pool`.
+    pub fn run(&self, pool: &mut Pool, partitions: &[usize], job: impl Fn(usize) + Sync) {
         let tasks = partitions.iter().map(|&partition| self.task_of[partition]);
         let partition_of = &self.partition_of[..];
-        pool.run_each(
-            self.by_thread.len(),
-            tasks,
-            &move |task| job(partition_of[task].into()),
-            meanwhile,
-        );
+        pool.run_each(self.by_thread.len(), tasks, &move |task| job(partition_of[task].into()));
     }
 
     /// Evens out the recent `work` of the partitions that share a step, which are those that `is_in_step` accepts.
@@ -100,12 +89,7 @@ mod tests {
         assert_eq!(homes.by_thread, [vec![6, 0, 4], vec![2, 7, 1, 3, 5]]);
 
         let ran = Mutex::new(Vec::new());
-        homes.run(
-            &mut Pool::new(2),
-            &[0, 2, 5],
-            |partition| ran.lock().unwrap().push(partition),
-            || {},
-        );
+        homes.run(&mut Pool::new(2), &[0, 2, 5], |partition| ran.lock().unwrap().push(partition));
         let mut ran = ran.into_inner().unwrap();
         ran.sort_unstable();
         assert_eq!(ran, [0, 2, 5]);

@@ -130,8 +130,7 @@ impl<'a> Partitions<'a> {
             let until = horizon.ahead_of(self.slowest.next_event);
             let is_over = self.slowest.next_event >= until;
             self.list_tasks((!is_over).then_some(turn), until, &mut tasks);
-            let step = |number| self.step(number, turn, until);
-            self.homes.run(pool, &tasks, step, || self.channels.prefetch_results(&tasks));
+            self.homes.run(pool, &tasks, |number| self.step(number, turn, until));
             let (slowest, TaskTime { busy, stalled }) = self.channels.end_step(&tasks);
             self.slowest = slowest;
             total = TaskTime { busy: total.busy + busy, stalled: total.stalled + stalled };
@@ -263,10 +262,9 @@ fn map<T: Send, R: Send>(
     work: impl Fn(T) -> R + Sync,
 ) -> Vec<R> {
     let cells = Vec::from_iter(items.map(|item| Mutex::new((Some(item), None))));
-    let job = |number: usize| {
+    homes.run(pool, &Vec::from_iter(0..cells.len()), |number| {
         let (item, result) = &mut *lock(&cells[number]);
         *result = item.take().map(&work);
-    };
-    homes.run(pool, &Vec::from_iter(0..cells.len()), job, || {});
+    });
     cells.into_iter().filter_map(|cell| cell.into_inner().expect(NO_PANIC).1).collect()
 }
