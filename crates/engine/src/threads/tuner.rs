@@ -21,6 +21,8 @@ const BACKOFF_FACTOR: u32 = 60;
 const SHORT_BACKOFF_FACTOR: u32 = 8;
 /// Fewer threads are tried only once the present ones have been inefficient for this many times as long as a change takes.
 const INEFFICIENT_TIME_PER_RESIZE: u32 = 20;
+/// This long is always enough, because starved threads make a change slow too.
+const MAX_INEFFICIENT_TIME: Duration = Duration::from_millis(400);
 /// The load has changed if the work in an epoch has grown or shrunk by this factor.
 const LOAD_CHANGE_FACTOR: f64 = 3.0;
 /// A trial of fewer threads must be this much faster to succeed. Measured speeds differ by this
@@ -235,7 +237,8 @@ impl ThreadTuner {
             self.time_since_efficient + self.sample.wall
         };
         let was_efficient = self.threads > 1
-            && self.time_since_efficient < resize_time * INEFFICIENT_TIME_PER_RESIZE;
+            && self.time_since_efficient
+                < MAX_INEFFICIENT_TIME.min(resize_time * INEFFICIENT_TIME_PER_RESIZE);
         let backoff = match (has_load_changed || is_starved, is_efficient) {
             (true, _) => SHORT_BACKOFF_FACTOR,
             (false, true) => BACKOFF_FACTOR.min(SHORT_BACKOFF_FACTOR << self.failures[1].min(3)),
