@@ -126,7 +126,9 @@ impl MemoryNeeds {
         let nodes = built_ports * BYTES_PER_BUILT_PORT + ranks * BYTES_PER_RANK;
         let fluid = queue_pairs + ranks * BYTES_PER_FLUID_RANK;
         // A window drops its fluid model before it builds nodes, and opens only the QPs that are busy.
-        let window_bytes = nodes.max(fluid * SHARE_FOR_REPLAY);
+        // A span of a run with full coverage opens them all.
+        let of_span = if fabric.settings.has_all_packets() { queue_pairs } else { 0.0 };
+        let window_bytes = (nodes + of_span).max(fluid * SHARE_FOR_REPLAY);
         let points = (census.queue_pairs * BYTES_OF_POINTS_PER_QUEUE_PAIR).min(MAX_BYTES_OF_POINTS);
         let own = match engine {
             Engine::Packet => nodes + queue_pairs,

@@ -23,7 +23,7 @@ use crate::record::PathRecords;
 use crate::round_trips::{RoundTrips, UnloadedPaths};
 use crate::schemes::{AnyScheme, Needs};
 use crate::settings::{
-    CollectiveSchedule, Engine, PathSelection, QpCount, ReceiverLearns, RecordSettings, Settings,
+    CollectiveSchedule, PathSelection, QpCount, ReceiverLearns, RecordSettings, Settings,
 };
 use crate::topology::{DirectedLink, Topology};
 use crate::units::{Bytes, Duration, Rate, Time};
@@ -262,7 +262,7 @@ impl Fabric {
     /// Returns whether the messages that are acknowledged inside a scale-up domain enter the digest as a
     /// [`crate::fold::Fold`]. They do in a packet run of NCCL's collectives, where they are most of the messages.
     pub fn folds_transfers(&self) -> bool {
-        self.settings.engine == Engine::Packet
+        self.settings.has_all_packets()
             && self.settings.nccl.schedule != CollectiveSchedule::Ideal
             && self.settings.records.digest_in_order != Some(true)
             && !self.receivers_learn_at_ack()

@@ -11,7 +11,6 @@ use crate::fold::Fold;
 use crate::ids::{MessageId, NodeId};
 use crate::message::Message;
 use crate::record::{Event, Record};
-use crate::settings::Engine;
 use crate::tallied::{CollectiveTally, Tallied};
 use crate::units::{Bytes, Time};
 use crate::workload::{Load, LoadKind, launch_of};
@@ -39,7 +38,7 @@ impl Tally {
             _ => false,
         };
         let takes_transfers = fabric.folds_transfers() && !fabric.loads.iter().any(has_stragglers);
-        (fabric.settings.engine == Engine::Packet && is_condensed(&fabric.loads, &fabric.settings))
+        (fabric.settings.has_all_packets() && is_condensed(&fabric.loads, &fabric.settings))
             .then(|| Self { takes_transfers, ..Self::default() })
     }
 

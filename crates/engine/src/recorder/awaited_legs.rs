@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use fabric_model::Fabric;
 use fabric_model::ids::{MessageId, NodeId};
 use fabric_model::record::{Ending, Event, Record, Waiting};
-use fabric_model::settings::Engine;
 use fabric_model::units::Time;
 use fabric_model::workload::{Message, next_leg};
 use rayon::prelude::*;
@@ -23,7 +22,7 @@ pub(super) struct AwaitedLegs(BTreeMap<MessageId, (NodeId, Message)>);
 impl AwaitedLegs {
     /// Follows the messages that end among `records`, and that were `delivered` at these times.
     pub fn observe(&mut self, records: &[&Record], delivered: &RecordTimes, fabric: &Fabric) {
-        if fabric.settings.engine != Engine::Packet {
+        if !fabric.settings.has_all_packets() {
             return;
         }
         let learns_at_ack = fabric.receivers_learn_at_ack();

@@ -48,13 +48,10 @@ pub(super) fn interval(subject: Subject<'_>, seams: &[Seam], source: &mut Proven
         _ => {}
     }
     let (drifts, offset) = (drifts(subject, seams), offset_at_full_coverage(metric));
-    let sum = |part: fn(&Drift) -> u64| drifts.iter().map(|it| part(it) as f64).sum::<f64>();
     let evidence = Evidence {
         core: core(subject, &drifts).map(|end| Figure(end + offset)),
         network_share: subject.network_share(),
-        spread: libm::log1p(
-            sum(|it| it.apart_ns) / sum(|it| it.fluid_ns.min(it.packets_ns)).max(1.0),
-        ),
+        spread: spread(subject, &drifts),
         is_tested: true,
         // A row of halls needs a busy time, which a share of background traffic has too.
         busy_ns: subject.busy_ns().max(offset),
@@ -95,6 +92,19 @@ fn drifts<'a>(subject: Subject<'a>, seams: &'a [Seam]) -> Vec<&'a Drift> {
     let all = seams.iter().flat_map(|it| &it.drifts);
     let own = all.filter(|(tag, _)| subject.tag.is_none() || tags.contains(&tag.as_str()));
     own.map(|(_, drift)| drift).collect()
+}
+
+/// Returns how far the engines disagree on the traffic of a figure, as a logarithm.
+fn spread(subject: Subject<'_>, drifts: &[&Drift]) -> f64 {
+    use Metric::*;
+    let sum = |part: fn(&Drift) -> u64| drifts.iter().map(|it| part(it) as f64).sum::<f64>();
+    let apart = sum(|it| it.apart_ns) / sum(|it| it.fluid_ns.min(it.packets_ns)).max(1.0);
+    // One slow collective has mostly met another load, which a little drift can prevent.
+    let [mean, least] = [BusBandwidth, BusBandwidthMin].map(|it| subject.sibling(it));
+    let is_of_collectives =
+        matches!(subject.metric_of_width(), CollectiveTime | BusBandwidth | BusBandwidthMin);
+    let uneven = mean.zip(least).filter(|_| is_of_collectives).map(|(mean, least)| mean / least);
+    libm::log1p(apart).max(uneven.filter(|it| it.is_finite()).map_or(0.0, |it| libm::log(it) / 2.0))
 }
 
 /// Returns what the run itself leaves open of a figure.

@@ -216,6 +216,12 @@ impl Settings {
         settings
     }
 
+    /// Returns whether all the traffic gets packets, in one simulation or in the spans of a run with full coverage.
+    pub fn has_all_packets(&self) -> bool {
+        self.engine == Engine::Packet
+            || (self.engine, self.coverage) == (Engine::Sampled, Coverage::Percent(100.0))
+    }
+
     /// Returns the time at which a run stops at the latest.
     pub fn stop_time(&self) -> Time {
         self.until.map_or(Time::NEVER, |until| Time::ZERO + until)

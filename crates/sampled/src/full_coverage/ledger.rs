@@ -4,9 +4,10 @@ use fabric_model::Fabric;
 use fabric_model::hand_over::HandOver;
 use fabric_model::ids::{MessageId, NodeId, QpId, TagId};
 use fabric_model::record::{Ending, Event, OperationRecord, Posting, Record, Slices, WatchdogStep};
-use fabric_model::units::Time;
+use fabric_model::tallied::CollectiveTally;
+use fabric_model::units::{Duration, Time};
 use fabric_model::workload::job::OpKind;
-use fabric_model::workload::{LoadKind, Message};
+use fabric_model::workload::{Launch, LoadKind, Message, launch_of};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -71,6 +72,12 @@ pub(super) struct Ledger<'a> {
     pub operations: FxHashMap<[u32; 4], (OperationRecord, Time)>,
     /// Whether a message or an operation has failed, or a pause has outlasted its bound.
     pub has_failure: bool,
+}
+
+/// Adds `more` slices to some `totals`, whichever were posted first.
+pub(super) fn add_in_any_order(totals: &mut Slices, more: &Slices) {
+    totals.add(more);
+    totals.posting.start = totals.posting.start.min(more.posting.start);
 }
 
 impl Work {
@@ -143,6 +150,7 @@ impl<'a> Ledger<'a> {
                 }
             }
             Event::SlicesEnded(ref slices) => self.add_slices(node, slices),
+            Event::Tallied(ref tally) => tally.collectives.iter().for_each(|it| self.add_tally(it)),
             Event::Held { id, since } => self.begin(id, since),
             Event::Cleared { first, .. } => self.begin(first, at),
             Event::BackedOff { id, .. } if !matches!(self.finder.of(id), Unit::Collective(_)) => {
@@ -179,6 +187,20 @@ impl<'a> Ledger<'a> {
         work.began = work.began.min(at);
     }
 
+    /// A tally names no hosts, so its slices go from one host of their domain to itself.
+    fn add_tally(&mut self, tally: &CollectiveTally) {
+        let (id, topology) = (MessageId(tally.ids.start), &self.fabric.topology);
+        self.begin(id, tally.began);
+        let launch = (tally.slices > 0).then(|| launch_of(&self.fabric.loads, id)).flatten();
+        let Some(Launch { communicator, priority, tag, .. }) = launch else { return };
+        let in_domain = communicator.hosts().iter().find(|&&it| topology.domain_of(it).is_some());
+        let Some(&dst) = in_domain else { return };
+        let first = Message { id, dst, bytes: tally.bytes, priority, tag };
+        let posting = Posting { start: tally.start, qp: QpId(u32::MAX), sequence: 0 };
+        let one = Slices::one(first, posting, tally.began, tally.delivered, tally.acked);
+        self.add_slices(dst, &Slices { count: tally.slices, in_flight: Duration::ZERO, ..one });
+    }
+
     fn add_message(
         &mut self,
         unit: Unit,
@@ -213,7 +235,7 @@ impl<'a> Ledger<'a> {
         let carried = self.carried.entry((first_id, src, slices.posting.qp)).or_default();
         carried.delivered = carried.delivered.max(slices.delivered);
         match &mut carried.slices {
-            Some(earlier) => earlier.add(slices),
+            Some(earlier) => add_in_any_order(earlier, slices),
             None => carried.slices = Some(*slices),
         }
         let (delivered, work) = (carried.delivered.max(from), self.work(unit));

@@ -76,7 +76,7 @@ fn in_spans(
     std::thread::scope(|scope| {
         let threads = cores.cores();
         let sampler = Sampler::new(scope, means, cores);
-        let mut pass = SpanPass::new((experiment, loads), budget, sampler, control)?;
+        let mut pass = SpanPass::new((experiment, loads), budget, sampler, simulation)?;
         // No span keeps the records of paths, so they are traced from the hash.
         output.summary.path_records = None;
         let summary = ModelRun { experiment, threads, control, checkpoints, observer }

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::counters::Counters;
 use super::drift::{Carry, Compared, Lag, last_start};
-use super::ledger::{Carried, Ledger, Progress, Sent};
+use super::ledger::{Carried, Ledger, Progress, Sent, add_in_any_order};
 use super::units::Unit;
 use crate::span::Span;
 
@@ -168,10 +168,7 @@ pub(super) fn slices(
                 _ if keeps_local || !fabric.topology.share_domain(src, slices.first.dst) => {
                     kept.push((src, slices));
                 }
-                Some((_, totals)) => {
-                    totals.add(&slices);
-                    totals.posting.start = totals.posting.start.min(slices.posting.start);
-                }
+                Some((_, totals)) => add_in_any_order(totals, &slices),
                 None => local = Some((src, slices)),
             }
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use fabric_engine::{CoreShare, NetworkModel, RunControl};
+use fabric_engine::{CoreShare, MemoryNeeds, NetworkModel, RunControl};
 use fabric_fluid::{Fluid, State};
 use fabric_measure::Loads;
 use fabric_model::record::{Ending, Event, Record};
@@ -17,7 +17,6 @@ use super::output::Output;
 use super::plan::{Bounds, GRAIN, Plan};
 use super::stitch::Stitcher;
 use super::task::Outcome;
-use crate::Error;
 use crate::budget::Budget;
 use crate::effort::PassEffort;
 use crate::gaps::{self, Evidence, ExposureMeter, Usage};
@@ -26,11 +25,14 @@ use crate::sampler::Sampler;
 use crate::span::Span;
 use crate::survey::Survey;
 use crate::task::WindowTask;
+use crate::{Error, Simulation};
 
 const PURPOSE: &str = "full coverage";
 
-/// The pass waits while the states of the spans that have not ended take this much memory.
-const MAX_BYTES_OF_STATES: usize = 2 << 30;
+/// The pass waits while the states of the spans that have not ended take more memory than this. If others do those spans,
+/// they may also take this share of the memory that no run has reserved.
+const BYTES_OF_STATES: usize = 1 << 30;
+const SHARE_OF_FREE_MEMORY: f64 = 0.25;
 
 /// Each slot takes a barrier of all threads, and has at most so many of the [`GRAIN`].
 const MAX_GRAINS_PER_SLOT: u64 = 5;
@@ -63,6 +65,7 @@ pub(super) struct SpanPass<'scope, 'a> {
     experiment: &'a Experiment,
     loads: &'a Loads<'a>,
     budget: Budget,
+    max_bytes_of_states: usize,
     control: &'a RunControl<'a>,
     /// It is `None` once the fluid model has ended, and has left its `usage`.
     cutter: Option<Cutter<'a>>,
@@ -139,14 +142,16 @@ impl<'scope, 'a> SpanPass<'scope, 'a> {
         (experiment, loads): (&'a Experiment, &'a Loads<'a>),
         budget: Budget,
         sampler: Sampler<'scope, 'a>,
-        control: &'a RunControl<'a>,
+        Simulation { control, executor, .. }: &Simulation<'a>,
     ) -> Result<Self, Error> {
+        let free = executor.map_or(0.0, |_| MemoryNeeds::available() as f64 * SHARE_OF_FREE_MEMORY);
         let fluid = Fluid::new(experiment)?;
         sampler.cores.expect(PassEffort::of(experiment, &fluid).seconds());
         Ok(Self {
             experiment,
             loads,
             budget,
+            max_bytes_of_states: BYTES_OF_STATES.max(free as usize),
             control,
             cutter: Some(Cutter::new(experiment, fluid, budget)),
             usage: None,
@@ -256,7 +261,7 @@ impl<'scope, 'a> SpanPass<'scope, 'a> {
                 start.state = Arc::default();
             }
         }
-        self.started.iter().map(|it| it.0.state.len()).sum::<usize>() < MAX_BYTES_OF_STATES
+        self.started.iter().map(|it| it.0.state.len()).sum::<usize>() < self.max_bytes_of_states
     }
 
     /// Adds what the spans have shown to the `summary` of a run that has finished.
