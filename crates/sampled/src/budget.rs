@@ -54,6 +54,7 @@ impl Budget {
         let default = MIN_DEFAULT_WORK * libm::cbrt(work / MAX_WORK_AT_MIN_DEFAULT).max(1.0) / work;
         let asked = match settings.coverage {
             Coverage::Auto => Some(default).filter(|&share| share < MIN_SHARE_FOR_EXACT)?,
+            _ if settings.coverage.is_full() => 1.0,
             Coverage::Percent(percent) => percent / 100.0,
         };
         let transmissions = share * (census.link_transmissions - census.ack_transmissions);

@@ -102,12 +102,11 @@ impl EarlyWindows {
         let (fabric, Budget { asked, default, transmissions, .. }) = (&experiment.fabric, budget);
         let mut kinds = fabric.loads.iter().map(|load| &load.kind);
         let share = match kinds.any(|it| matches!(it, LoadKind::Reads(_) | LoadKind::Writes(_))) {
-            _ if asked >= 1.0 => 1.0,
             _ if !budget.can_look_back => SHARE_WITH_TRIGGERS,
             true => SHARE_WITH_OPERATIONS,
             false => SHARE,
         };
-        let has_triggers = asked < 1.0 && !budget.can_look_back;
+        let has_triggers = !budget.can_look_back;
         let shrinking = (asked / default).sqrt().clamp(1.0, MAX_SHRINKING);
         let mut random = Random::new(fabric.seed, "windows", 2);
         Self {
@@ -127,9 +126,9 @@ impl EarlyWindows {
         }
     }
 
-    /// Adds the windows that have ended by `now`, up to which the `survey` goes.
+    /// Adds the open window if it has ended by `now`, up to which the `survey` goes.
     pub fn close(&mut self, survey: &Survey, now: Time) {
-        while let Some(mut open) = self.open.take().or_else(|| self.next_of_all(survey)) {
+        if let Some(mut open) = self.open.take() {
             let mut until = self.end_of(&open, survey);
             while self.hold_fault(&mut open, until.min(now)) {
                 until = self.end_of(&open, survey);
@@ -141,12 +140,12 @@ impl EarlyWindows {
             let span = Span { from: open.from, until };
             // If the traffic ended within the warm-up, the stratum gets another try.
             let measured = Span { from: span.from + self.warm_up, until };
-            if self.share < 1.0 && survey.transmissions_in(measured) == 0.0 {
-                continue;
+            if survey.transmissions_in(measured) == 0.0 {
+                return;
             }
             // Thinning may save less than is asked of it.
             let cost = survey.transmissions_in(span) * self.share_to_keep(span, survey).sqrt();
-            let fault = open.fault_until.filter(|_| self.share < 1.0);
+            let fault = open.fault_until;
             if fault.is_some() {
                 self.left_for_faults -= cost;
             }
@@ -187,7 +186,7 @@ impl EarlyWindows {
         let lead = self.warm_up + survey.step;
         let start_for = |at: Time| ((at - lead).next_multiple(survey.step) - survey.step).max(now);
         let fault = self.at_faults.last().filter(|it| it.from < until + lead);
-        if let Some(fault) = fault.filter(|_| self.share < 1.0 && self.left_for_faults > 0.0) {
+        if let Some(fault) = fault.filter(|_| self.left_for_faults > 0.0) {
             let from = start_for(fault.from);
             let open = self.open.get_or_insert(Open::new(from, Some(OF_A_FAULT.to_owned())));
             if survey.transmissions() <= MAX_SHARE_BEFORE_FAULT * self.left_for_faults
@@ -208,7 +207,7 @@ impl EarlyWindows {
 
     /// Returns a time before which no window begins that is still to be closed, if there is such a window.
     pub fn next_start(&self) -> Option<Time> {
-        self.open.as_ref().map(|open| open.from).or((self.share >= 1.0).then(|| self.last_end()))
+        self.open.as_ref().map(|open| open.from)
     }
 
     /// Returns the share of its traffic to which a window is to be [thinned](crate::thinning). That is done only
@@ -219,24 +218,12 @@ impl EarlyWindows {
         if is_whole { 1.0 } else { (self.size / survey.transmissions_in(span)).min(1.0) }
     }
 
-    fn last_end(&self) -> Time {
-        self.windows.last().map_or(Time::ZERO, |it| it.span.until)
-    }
-
     fn is_stratum_due(&self, survey: &Survey, now: Time) -> bool {
         // The traffic of the last moments tells what the shortest window would cost now.
         let last = Span { from: now - self.warm_up, until: now };
         let cost = (survey.transmissions_in(last) * MIN_WARM_UPS as f64).max(self.size);
         let cost = if self.triggers.is_some() { (cost * self.size).sqrt() } else { cost };
-        self.share < 1.0 && survey.transmissions() > self.covered + self.place * cost / self.share
-    }
-
-    /// If all traffic is to have packets, returns the window of the first that has none yet.
-    fn next_of_all(&self, survey: &Survey) -> Option<Open> {
-        let earlier = survey.transmissions_before(self.last_end());
-        let from = || survey.time_of(earlier).next_multiple(survey.step) - survey.step;
-        (self.share >= 1.0 && earlier < survey.transmissions())
-            .then(|| Open::new(from().max(self.last_end()), None))
+        survey.transmissions() > self.covered + self.place * cost / self.share
     }
 
     /// Makes an `open` window hold the next fault too, if that comes too soon after `until` for another to warm up.

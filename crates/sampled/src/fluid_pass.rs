@@ -192,7 +192,7 @@ impl NetworkModel for FluidPass<'_, '_> {
         let Notes { budget, survey, restart_points, early, .. } = notes;
         if early.open(survey, fluid, until, self.experiment) {
             restart_points.take(fluid, threads);
-        } else if budget.can_look_back || budget.asked >= 1.0 {
+        } else if budget.can_look_back {
             restart_points.offer(fluid, threads);
         }
         let began = Instant::now();

@@ -253,8 +253,7 @@ impl Simulation<'_> {
             Vec::from_iter(requirements.iter().map(Requirement::key)),
             budget.asked * survey.transmissions(),
         );
-        // If all the traffic is to have packets, no rounding may leave any out.
-        let left = if budget.asked < 1.0 { (all - spent).max(all * MIN_LATE_SHARE) } else { all };
+        let left = (all - spent).max(all * MIN_LATE_SHARE);
         let mut outcome = round(choose(candidates::of(&fluid, &keys), left), [pass, first])?;
         let unsure = unsure_keys(requirements, &outcome.0.0.sources);
         if !unsure.is_empty() {
@@ -283,7 +282,7 @@ fn recheck_of_drops(samples: &[Sample], survey: &Survey, budget: Budget) -> Opti
     let spans = dropping().map(|it| Span { from: Time::ZERO, ..it.window.span });
     let most = budget.default * survey.transmissions();
     let span = spans.filter(|&it| survey.transmissions_in(it) <= most).max()?;
-    (budget.can_look_back && budget.asked < 1.0 && !dropping().any(Sample::is_exact))
+    (budget.can_look_back && !dropping().any(Sample::is_exact))
         .then(|| Window { span, purpose: "the drops of other windows".to_owned() })
 }
 

@@ -78,6 +78,11 @@ impl WindowTask {
         self.cost
     }
 
+    /// Returns the work that all the spans of its run are expected to take, if it is a span of a run with full coverage.
+    pub fn work_of_run(&self) -> Option<f64> {
+        self.bounds.map(|it| it.work_of_run)
+    }
+
     /// Simulates and measures the window. The result depends on neither `start` nor the number of `threads`.
     pub fn run(
         &self,
@@ -88,7 +93,8 @@ impl WindowTask {
         self.run_on(experiment, &CoreShare::fixed(threads), should_stop)
     }
 
-    pub(crate) fn run_on(
+    /// Does as [`Self::run`] on a share of cores, which may grow meanwhile.
+    pub fn run_on(
         &self,
         experiment: &Experiment,
         threads: &CoreShare,

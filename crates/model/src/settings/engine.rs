@@ -51,6 +51,14 @@ pub enum Coverage {
     Percent(f64),
 }
 
+impl Coverage {
+    /// Returns whether all the traffic gets packets. Beyond half of it, windows with their solos and their second round would
+    /// cost as much, and would inherit more of the fluid model's errors.
+    pub fn is_full(self) -> bool {
+        matches!(self, Self::Percent(percent) if percent > 50.0)
+    }
+}
+
 const FORMS: &str = "\"auto\", or a share above 0% and up to 100%, such as \"10%\"";
 
 impl FromStr for Coverage {

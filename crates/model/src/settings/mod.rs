@@ -75,9 +75,9 @@ pub struct Settings {
     // journal/221-combining-windows.md.
     pub engine: Engine,
     /// The share of the traffic that gets packets under the sampled engine. With "auto", the share
-    /// falls as the run grows.
+    /// falls as the run grows. Any share over 50% is full coverage.
     pub coverage: Coverage,
-    /// How long each span of packets is at a coverage of 100%. Shorter spans can use more machines, and inherit more of the
+    /// How long each span of packets is at full coverage. Shorter spans can use more machines, and inherit more of the
     /// fluid model's errors. By default it follows from the scheme and the load.
     pub span: Option<Duration>,
     /// How long the steps of the fluid model are, under the fluid and the sampled engine.
@@ -218,8 +218,7 @@ impl Settings {
 
     /// Returns whether all the traffic gets packets, in one simulation or in the spans of a run with full coverage.
     pub fn has_all_packets(&self) -> bool {
-        self.engine == Engine::Packet
-            || (self.engine, self.coverage) == (Engine::Sampled, Coverage::Percent(100.0))
+        self.engine == Engine::Packet || (self.engine == Engine::Sampled && self.coverage.is_full())
     }
 
     /// Returns the time at which a run stops at the latest.

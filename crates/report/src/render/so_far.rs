@@ -70,7 +70,7 @@ pub fn mishaps(so_far: &SoFar) -> String {
         [(so_far.trimmed_packets, "trimmed packet"), (so_far.failed_messages, "failed message")];
     let rare = rare.into_iter().filter(|it| it.0 > 0).map(|(count, noun)| counted(count, noun));
     let all = [pauses, counted(so_far.drops, "drop")].into_iter().chain(rare).join(", ");
-    if so_far.engine.is_packet() { all } else { format!("{all}, as the fluid model estimates") }
+    if so_far.engine.is_packet() { all } else { format!("{all}, as an estimate") }
 }
 
 /// The indented lines that follow a run's name and [`position`] on a terminal.

@@ -199,7 +199,9 @@ impl<'scope, 'a> SpanPass<'scope, 'a> {
     /// Starts the open span, unless an earlier attempt has joined it, and opens the `next`.
     fn start_span(&mut self, Cutter { fluid, plan, survey, .. }: &Cutter<'a>, next: Option<Start>) {
         let (from, overlap) = (self.open.at, plan.overlap);
-        let bounds = Some(Bounds { from, next: next.as_ref().map(|it| it.at), overlap });
+        let work_of_run = self.budget.work_of_window(self.budget.transmissions);
+        let bounds =
+            Some(Bounds { from, next: next.as_ref().map(|it| it.at), overlap, work_of_run });
         let start = std::mem::replace(&mut self.open, next.unwrap_or_default());
         if self.joined.0.last().is_some_and(|it| it.window.span.from >= from) {
             return;

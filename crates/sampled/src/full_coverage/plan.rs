@@ -30,6 +30,8 @@ pub(crate) struct Bounds {
     pub(super) next: Option<Time>,
     /// The time from a hand-over to its seam, in which the span warms up and the one before it still counts.
     pub(super) overlap: Duration,
+    /// See [`crate::WindowTask::work_of_run`].
+    pub work_of_run: f64,
 }
 
 impl Bounds {

@@ -24,6 +24,9 @@ const WAIT_FOR_A_HELPER: Duration = Duration::from_millis(700);
 /// The run has taken a window's result in by this long after it has left the board.
 const TIME_TO_COLLECT: Duration = Duration::from_millis(250);
 
+/// While the fluid pass goes on, a span gets enough threads to end within this share of the time that its run should take.
+const SHARE_OF_RUN_FOR_A_SPAN: f64 = 0.4;
+
 /// `T` is what it takes to simulate a window.
 pub(super) struct Board<T> {
     windows: BTreeMap<usize, Window<T>>,
@@ -35,6 +38,8 @@ pub(super) struct Board<T> {
     pub cores: usize,
     /// Whether the run waits for its windows. Otherwise its fluid pass has the leader's cores.
     pub is_awaited: bool,
+    /// The cost of all windows, if that is known before the pass has ended, as it is at full coverage.
+    pub work_of_run: Option<f64>,
     /// Whether the run is to stop once no window is under way.
     pub is_closing: bool,
     pub totals: Totals,
@@ -67,6 +72,8 @@ pub(super) struct Ticket {
     window: usize,
     copy: usize,
     pub threads: usize,
+    /// How many more it deserves than its taker has free.
+    pub missing: usize,
     pub source: Option<Source>,
 }
 
@@ -79,8 +86,9 @@ pub(super) enum Taker<'a> {
 
 impl<T: Clone> Board<T> {
     pub fn new(cores: usize) -> Self {
-        let (windows, paces, totals) = Default::default();
-        Self { windows, last_number: 0, paces, cores, is_awaited: false, is_closing: false, totals }
+        let (windows, paces, totals, work_of_run) = Default::default();
+        let (is_awaited, is_closing) = (false, false);
+        Self { windows, last_number: 0, paces, cores, is_awaited, work_of_run, is_closing, totals }
     }
 
     /// Returns the window's number.
@@ -129,13 +137,16 @@ impl<T: Clone> Board<T> {
         let (.., number, source) =
             choices.min_by(|a, b| a.0.cmp(&b.0).then(b.1.total_cmp(&a.1)))?;
         let (cost_per_core, window) = (self.cost_per_core(), self.windows.get_mut(&number)?);
-        let threads = threads_for(window.cost, cost_per_core).min(free_cores.max(1));
+        let deserved = threads_for(window.cost, cost_per_core);
+        let threads = deserved.min(free_cores.max(1));
+        // Any other window has ended before further cores could help it.
+        let missing = self.work_of_run.map_or(0, |_| deserved - threads);
         let helper = request.map(|request| (request.address, now));
         self.last_number += 1;
         self.totals.copies += 1;
         window.copies.insert(self.last_number, WindowCopy { threads, began: now, helper, source });
         Some((
-            Ticket { window: number, copy: self.last_number, threads, source },
+            Ticket { window: number, copy: self.last_number, threads, missing, source },
             window.task.clone(),
         ))
     }
@@ -201,7 +212,8 @@ impl<T: Clone> Board<T> {
     /// The work that each core has left, if all are to end together.
     fn cost_per_core(&self) -> f64 {
         let left: f64 = self.windows.values().map(|window| window.cost).sum();
-        if self.is_awaited { left / self.cores as f64 } else { f64::INFINITY }
+        let in_pass = self.work_of_run.map_or(f64::INFINITY, |it| it * SHARE_OF_RUN_FOR_A_SPAN);
+        (if self.is_awaited { left.min(in_pass) } else { in_pass }) / self.cores as f64
     }
 
     /// Only helpers that are at work and are being heard count.
@@ -280,6 +292,16 @@ mod tests {
         assert_eq!((cost, board.wanted(at(23))), (10, 0));
         assert!(board.finish(backup, at(24)));
         assert!(!board.hear(large, &News::Simulating, at(24)) && !board.finish(large, at(24)));
+    }
+
+    #[test]
+    fn a_long_span_deserves_several_threads_although_the_pass_goes_on() {
+        let (mut board, at) = board(100, &[32, 4]);
+        assert_eq!(board.wanted(at(0)), 2);
+        board.work_of_run = Some(1000.0);
+        assert_eq!(board.wanted(at(0)), 9);
+        let tickets = [(); 2].map(|()| board.take(Helper(&request(1, 3)), at(0)).unwrap().0);
+        assert_eq!(tickets.map(|it| (it.threads, it.missing)), [(3, 5), (1, 0)]);
     }
 
     #[test]

@@ -8,10 +8,11 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use fabric_engine::SpareCores;
+use fabric_engine::{CoreShare, SpareCores};
 use fabric_model::Experiment;
 use fabric_sampled::WindowTask;
 
+use super::growing::Growing;
 use super::sources::Source;
 use super::thread_limits::ThreadLimits;
 use super::wire::{self, Hello, News, Order, Request};
@@ -61,7 +62,7 @@ impl Helper<'_> {
         let (dial, shared) = (endpoint.dialler(), states.clone());
         thread::Builder::new().spawn(move || shared.pass_on(&endpoint))?;
         let (built, idle_cores) = (&OnceLock::new(), &SpareCores::default());
-        let under_way = &AtomicUsize::new(0);
+        let (under_way, growing) = (&AtomicUsize::new(0), &Growing::default());
         let (mut stays_until, mut busy_at) = (Instant::now() + MAX_STAY, Instant::now());
         thread::scope(|scope| {
             while busy_at.elapsed() < WAIT_FOR_CORES || under_way.load(Relaxed) > 0 {
@@ -79,9 +80,10 @@ impl Helper<'_> {
                     thread::sleep(POLL_INTERVAL);
                     continue;
                 };
+                let free_cores @ 1.. = growing.top_up(free_cores) else { continue };
                 let asked =
                     (Instant::now() < stays_until).then(|| self.ask(&dial, free_cores, &states));
-                let Some(Ok((mut leader, Order { task, threads, .. }))) = asked else {
+                let Some(Ok((mut leader, Order { task, threads, missing, .. }))) = asked else {
                     (self.free)(free_cores);
                     if built.get().is_none() {
                         break;
@@ -93,13 +95,15 @@ impl Helper<'_> {
                     _ = built.set(with_heartbeats(&mut leader, &News::Building, build)??);
                 }
                 let (limits, experiment) = built.get().expect("it has just been set");
-                let threads = limits.threads(threads, free_cores);
+                let [threads, most] = [(threads, free_cores), (threads + missing, usize::MAX)]
+                    .map(|(wanted, free)| limits.threads(wanted, free));
+                let cores = growing.begin(threads, if missing > 0 { most } else { threads });
                 idle_cores.give(free_cores - threads);
                 under_way.fetch_add(1, Relaxed);
                 busy_at = Instant::now();
                 thread::Builder::new().spawn_scoped(scope, move || {
-                    _ = answer(leader, &task, experiment, threads);
-                    idle_cores.give(threads);
+                    _ = answer(leader, &task, experiment, &cores.share);
+                    idle_cores.give(growing.end(&cores));
                     under_way.fetch_sub(1, Relaxed);
                 })?;
             }
@@ -164,9 +168,9 @@ fn answer(
     mut leader: OutgoingStream,
     task: &WindowTask,
     experiment: &Experiment,
-    threads: usize,
+    cores: &CoreShare,
 ) -> io::Result<()> {
-    let simulate = |should_stop: &_| task.run(experiment, threads, should_stop);
+    let simulate = |should_stop: &_| task.run_on(experiment, cores, should_stop);
     let result = with_heartbeats(&mut leader, &News::Simulating, simulate)?;
     wire::send(&mut leader, &News::Done(result.map_err(io::Error::other)?.into()))
 }

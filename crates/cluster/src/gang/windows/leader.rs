@@ -136,6 +136,7 @@ impl WindowExecutor for WindowLeader<'_> {
     ) -> Result<Sample, Error> {
         let ((results, result), start) = (channel(), Hash::of(&task.start));
         let window = Posted { task: task.clone(), start, results, is_over: false.into() };
+        self.shared.board().work_of_run = task.work_of_run();
         let number = self.shared.board().add(window.into(), start, task.cost(), Instant::now());
         let mut wait = STEP_IN_INTERVAL;
         while !should_stop.load(Relaxed) {
@@ -273,8 +274,8 @@ impl Shared {
         ticket: Ticket,
         Posted { task, start, .. }: &Posted,
     ) -> io::Result<Sample> {
-        let Ticket { threads, source, .. } = ticket;
-        wire::send(stream, &Order { task: task.clone(), threads, start: *start, source })?;
+        let Ticket { threads, missing, source, .. } = ticket;
+        wire::send(stream, &Order { task: task.clone(), threads, missing, start: *start, source })?;
         loop {
             match wire::receive(stream)? {
                 News::Done(result) => return Ok(*result),

@@ -33,6 +33,8 @@ pub(super) struct Request {
 pub(super) struct Order {
     pub task: WindowTask,
     pub threads: usize,
+    /// So many more of the helper's cores are to go to it as they become free.
+    pub missing: usize,
     pub start: Hash,
     /// Where to get that state, unless the helper has it.
     pub source: Option<Source>,
