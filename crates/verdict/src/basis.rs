@@ -27,6 +27,10 @@ pub(crate) fn statement(runs: &[RunResult]) -> Option<String> {
                 "{subject} are estimates of the fluid engine. No packet was simulated, so no promise \
                  was checked."
             ),
+            _ if least >= 1.0 => format!(
+                "{subject} are from the sampled engine at full coverage: all the traffic had packets, \
+                 and the promises were checked on all of it."
+            ),
             _ => format!(
                 "{subject} are from the sampled engine: {} of the traffic had packets, and the \
                  promises were checked only there.",
