@@ -178,6 +178,11 @@ impl<'scope, 'env> Sampler<'scope, 'env> {
         self.waiting.iter().map(|it| it.cost).chain(self.running.iter().map(|it| it.cost)).sum()
     }
 
+    /// Returns how many windows wait for a core or for memory.
+    pub fn backlog(&self) -> usize {
+        self.waiting.len()
+    }
+
     /// Returns when each window begins that has no sample yet.
     pub fn unfinished(&self) -> impl Iterator<Item = Time> {
         let waiting = self.waiting.iter().map(|it| it.window.span.from);

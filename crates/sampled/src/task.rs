@@ -62,6 +62,11 @@ pub trait WindowExecutor: Sync {
     /// Is called when the fluid pass no longer needs the run's own cores.
     fn pass_has_ended(&self) {}
 
+    /// Returns whether an earlier try at the run has lacked memory, so that it should hold few states for its windows.
+    fn is_short_of_memory(&self) -> bool {
+        false
+    }
+
     /// Returns what [`WindowTask::run`] gives, wherever and however often that has to be called. This is called
     /// for each window as soon as it is known, on a thread of its own.
     fn run(

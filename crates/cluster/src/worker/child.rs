@@ -252,8 +252,9 @@ impl Task {
             is_asked: updates.should_finish_windows.clone(),
             should_stop: updates.should_stop.clone(),
         };
-        let windows =
+        let mut windows =
             WindowLeader::new(cluster, self.attempt, &updates.for_windows, stop, on_begin);
+        windows.lacked_memory = self.lacked_memory;
         let mut run = prepared.with_windows_on(&windows).run_followed(
             &dir.join("run"),
             &placement,

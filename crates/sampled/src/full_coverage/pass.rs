@@ -34,6 +34,9 @@ const PURPOSE: &str = "full coverage";
 const BYTES_OF_STATES: usize = 1 << 30;
 const SHARE_OF_FREE_MEMORY: f64 = 0.25;
 
+/// It also waits while so many spans wait for a core. A run that has lacked memory holds no more states than this in all.
+const FEW_SPANS: usize = 6;
+
 /// Each slot takes a barrier of all threads, and has at most so many of the [`GRAIN`].
 const MAX_GRAINS_PER_SLOT: u64 = 5;
 
@@ -66,6 +69,7 @@ pub(super) struct SpanPass<'scope, 'a> {
     loads: &'a Loads<'a>,
     budget: Budget,
     max_bytes_of_states: usize,
+    is_short_of_memory: bool,
     control: &'a RunControl<'a>,
     /// It is `None` once the fluid model has ended, and has left its `usage`.
     cutter: Option<Cutter<'a>>,
@@ -152,6 +156,7 @@ impl<'scope, 'a> SpanPass<'scope, 'a> {
             loads,
             budget,
             max_bytes_of_states: BYTES_OF_STATES.max(free as usize),
+            is_short_of_memory: executor.is_some_and(|it| it.is_short_of_memory()),
             control,
             cutter: Some(Cutter::new(experiment, fluid, budget)),
             usage: None,
@@ -263,7 +268,10 @@ impl<'scope, 'a> SpanPass<'scope, 'a> {
                 start.state = Arc::default();
             }
         }
-        self.started.iter().map(|it| it.0.state.len()).sum::<usize>() < self.max_bytes_of_states
+        let held = self.started.iter().map(|it| it.0.state.len()).filter(|&bytes| bytes > 0);
+        let spans =
+            if self.is_short_of_memory { held.clone().count() } else { self.sampler.backlog() };
+        spans < FEW_SPANS && held.sum::<usize>() < self.max_bytes_of_states
     }
 
     /// Adds what the spans have shown to the `summary` of a run that has finished.

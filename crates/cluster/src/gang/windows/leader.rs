@@ -41,6 +41,8 @@ pub(crate) struct WindowLeader<'a> {
     limits: OnceLock<ThreadLimits>,
     /// Is told that the run has windows.
     on_begin: &'a (dyn Fn() + Sync),
+    /// See [`WindowExecutor::is_short_of_memory`].
+    pub lacked_memory: bool,
 }
 
 /// Stops a run once none of its windows is under way, since those have no checkpoints.
@@ -79,7 +81,7 @@ impl<'a> WindowLeader<'a> {
         let board = Mutex::new(Board::new(1));
         let (line, is_over, under_way, limits) = Default::default();
         let shared = Arc::new(Shared { cluster, attempt, board, line, stop, is_over });
-        Self { shared, idle_cores, under_way, limits, on_begin }
+        Self { shared, idle_cores, under_way, limits, on_begin, lacked_memory: false }
     }
 
     pub fn totals(&self) -> Totals {
@@ -121,6 +123,10 @@ impl WindowExecutor for WindowLeader<'_> {
 
     fn set_pass_waiting(&self, is_waiting: bool) {
         self.shared.board().is_awaited = is_waiting;
+    }
+
+    fn is_short_of_memory(&self) -> bool {
+        self.lacked_memory
     }
 
     fn pass_has_ended(&self) {
