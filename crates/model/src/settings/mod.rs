@@ -78,7 +78,7 @@ pub struct Settings {
     /// falls as the run grows. Any share over 50% is full coverage.
     pub coverage: Coverage,
     /// How long each span of packets is at full coverage. Shorter spans can use more machines, and inherit more of the
-    /// fluid model's errors. By default it follows from the scheme and the load.
+    /// fluid model's errors. By default it is 20 ms, or longer if that has little traffic.
     pub span: Option<Duration>,
     /// How long the steps of the fluid model are, under the fluid and the sampled engine.
     pub fluid_steps: FluidSteps,
