@@ -35,7 +35,7 @@ impl Delivery {
 }
 
 /// A message that a workload has made due, and that its NIC has yet to take.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(crate) struct Post {
     pub ready: ReadyMessage,
     pub at: Picos,

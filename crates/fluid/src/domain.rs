@@ -122,11 +122,12 @@ impl Domain {
             self.hosts[post.host as usize].nic.prefetch_connection(&post.ready);
         }
         posts.retain_mut(|post| self.hosts[post.host as usize].nic.assign(post, cx));
-        for post in posts.drain(..) {
+        for post in &posts {
             let (index, nic) = (post.host as usize, &mut self.hosts[post.host as usize].nic);
             nic.post(post, cx);
             self.wakes[index] = nic.wakes_at;
         }
+        posts.drain(..).for_each(|post| self.hosts[post.host as usize].nic.make_room());
         cx.posts = posts;
     }
 

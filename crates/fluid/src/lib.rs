@@ -63,3 +63,4 @@ mod totals;
 pub use observations::{Lateness, Observations};
 pub use run::{Fluid, State};
 pub use signals::Signals;
+pub use snapshot::Snapshot;

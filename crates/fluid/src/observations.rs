@@ -76,12 +76,12 @@ impl Observations {
     pub(crate) fn of(domains: &[Domain], board: &Board, net: &Network<'_>) -> Self {
         let (mut qps, mut timers) = (FxHashMap::<NodeId, usize>::default(), Vec::new());
         let (topology, mut sprays_over_rails) = (&net.fabric.topology, false);
-        for qp in domains.iter().flat_map(|it| &it.hosts).flat_map(|it| &it.nic.qps) {
+        for qp in domains.iter().flat_map(|it| &it.hosts).flat_map(|it| it.nic.outlines()) {
             let Address { src, dst, port, .. } = qp.address;
             let leaf = topology.ports(src)[port.index()].peer;
             sprays_over_rails |= net.fabric.settings.nic.sprays_over_ports()
                 && topology.ports_towards(src, dst).any(|it| net.links.at(src, it) != qp.link);
-            *qps.entry(leaf).or_default() += usize::from(!qp.is_bundle());
+            *qps.entry(leaf).or_default() += usize::from(!qp.is_bundle);
             let own = net.fabric.qp_timers(qp.channel);
             if !timers.contains(&own) {
                 timers.push(own);

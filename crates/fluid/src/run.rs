@@ -25,6 +25,7 @@ use crate::queue::BusyLink;
 use crate::resolution::Resolution;
 use crate::shard::{Shard, Team};
 use crate::signals::Signals;
+use crate::snapshot::Snapshot;
 use crate::stepper::Stepper;
 use crate::{snapshot, totals};
 
@@ -285,14 +286,26 @@ impl<'a> Fluid<'a> {
             |it| it.index(),
         );
         let nic = &domains.get(domain)?.hosts.iter().find(|it| it.runner.host() == host)?.nic;
-        // Bundles take slots and no ids. Each comes after the member whose id it has.
-        let own = nic.qps.iter().skip(qp.0 as usize).find(|it| it.id == qp.0)?;
-        Some((own.address.port, own.address.entropy))
+        nic.address_of(qp.0).map(|it| (it.port, it.entropy))
     }
 
     /// Returns the state of all hosts, for the packet engine to take over.
     pub fn snapshot(&self) -> HandOver {
-        snapshot::take(&self.state.domains, self.state.now, &self.net, true)
+        self.complete(self.snapshot_for_later(), |_, _| true)
+    }
+
+    /// Does as [`Self::snapshot`], if it is not yet known which of the idle QPs will be needed.
+    pub fn snapshot_for_later(&self) -> Snapshot {
+        Snapshot::take(&self.state.domains, self.state.now, &self.net)
+    }
+
+    /// Returns the state in an earlier `snapshot` of this run, with only the QPs between the hosts that `are_needed`.
+    pub fn complete(
+        &self,
+        snapshot: Snapshot,
+        are_needed: impl Fn(NodeId, NodeId) -> bool,
+    ) -> HandOver {
+        snapshot.complete(are_needed, &self.net)
     }
 
     /// Does as [`Self::snapshot`], but leaves out the QPs that have no message.
@@ -312,7 +325,7 @@ impl<'a> Fluid<'a> {
     /// will count those slices again.
     pub fn pending_records(&self) -> Vec<Record> {
         let hosts = self.state.domains.iter().flat_map(|domain| &domain.hosts);
-        let qps = hosts.flat_map(|host| host.nic.open_qps());
+        let qps = hosts.flat_map(|host| host.nic.in_order(|qp| qp.tally.open.is_some()));
         let open = qps
             .filter_map(|qp| Some((qp.address.src, Event::SlicesEnded(Box::new(qp.tally.open?)))));
         open.map(|(node, event)| Record { at: self.now(), node, event }).collect()

@@ -6,11 +6,12 @@ use fabric_model::units::{Bytes, Time};
 use fabric_model::workload::ReadyMessage;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::clock::{NEVER, Picos, time};
+use crate::clock::{NEVER, Picos, picos, time};
 use crate::domain::Domain;
 use crate::joins::{ALL_QPS, Join, JoinId};
 use crate::network::Network;
 use crate::nic::Nic;
+use crate::nic::sleep::Sleepers;
 use crate::qp::Qp;
 use crate::spread::Spread;
 
@@ -20,7 +21,42 @@ type Arriving = FxHashSet<(NodeId, u32, u64)>;
 /// The shares of the pieces on QPs that have been sent, and that have arrived, by their joins and the slots of those QPs.
 type Pieces = FxHashMap<(JoinId, u32), [f64; 2]>;
 
-/// Returns the hosts. The QPs that have no message are left out, unless it `keeps_idle_qps`.
+/// The state of all hosts, in which the QPs that [sleep](crate::nic::sleep) are still bytes.
+pub struct Snapshot {
+    /// It lacks those QPs.
+    pub awake: HandOver,
+    sleepers: FxHashMap<NodeId, Sleepers>,
+}
+
+impl Snapshot {
+    pub(crate) fn take(domains: &[Domain], now: Picos, net: &Network<'_>) -> Self {
+        let nics = domains.iter().flat_map(|domain| &domain.hosts).map(|host| &host.nic);
+        let sleepers = nics.map(|nic| (nic.host, nic.sleepers.clone())).collect();
+        Self { awake: take(domains, now, net, true), sleepers }
+    }
+
+    pub(crate) fn complete(
+        self,
+        are_needed: impl Fn(NodeId, NodeId) -> bool,
+        net: &Network<'_>,
+    ) -> HandOver {
+        let (now, mut state) = (picos(self.awake.now), self.awake);
+        for host in &mut state.hosts {
+            let src = host.runner.host();
+            host.qps.retain(|qp| are_needed(src, qp.dst));
+            let sleepers = self.sleepers[&src].values();
+            for sleeper in sleepers.filter(|it| are_needed(src, it.outline.address.dst)) {
+                let qp = &sleeper.awake();
+                host.qps.push(state_of(qp, qp, Vec::new(), now, net));
+            }
+            host.qps.sort_by_key(|qp| qp.id);
+            host.qps.shrink_to_fit();
+        }
+        state
+    }
+}
+
+/// Returns the hosts, without the QPs that sleep. Others that have no message are left out too, unless it `keeps_idle_qps`.
 pub(crate) fn take(
     domains: &[Domain],
     now: Picos,
@@ -86,25 +122,30 @@ fn qps_of(
     let kept = all.filter(|((qp, _), messages)| {
         qp.is_open && !qp.is_bundle() && (keeps_idle_qps || !messages.is_empty())
     });
-    let mut states = Vec::from_iter(kept.map(|((qp, sender), messages)| {
-        let (state, limits, acked) = sender.control_at(now, net);
-        QpState {
-            id: QpId(qp.id),
-            dst: qp.address.dst,
-            priority: qp.priority,
-            channel: qp.channel,
-            port: sender.address.port,
-            entropy: qp.address.entropy,
-            state,
-            limits,
-            posted: qp.posted,
-            acked,
-            idle_until: sender.outage.as_ref().map_or(Time::ZERO, |it| time(it.silent_until())),
-            messages,
-        }
-    }));
+    let mut states = Vec::from_iter(
+        kept.map(|((qp, sender), messages)| state_of(qp, sender, messages, now, net)),
+    );
     states.sort_by_key(|qp| qp.id);
     states
+}
+
+/// Returns a `qp` with these `messages`, and with the state of the `sender` that has last sent for it.
+fn state_of(qp: &Qp, sender: &Qp, messages: Vec<UnderWay>, now: Picos, net: &Network<'_>) -> QpState {
+    let (state, limits, acked) = sender.control_at(now, net);
+    QpState {
+        id: QpId(qp.id),
+        dst: qp.address.dst,
+        priority: qp.priority,
+        channel: qp.channel,
+        port: sender.address.port,
+        entropy: qp.address.entropy,
+        state,
+        limits,
+        posted: qp.posted,
+        acked,
+        idle_until: sender.outage.as_ref().map_or(Time::ZERO, |it| time(it.silent_until())),
+        messages,
+    }
 }
 
 /// Returns the messages of a `qp`. Those that are pieces of joined units go to `pieces` instead.

@@ -209,9 +209,9 @@ impl Replay<'_> {
         loads: &Loads<'_>,
         fabric: &Fabric,
     ) -> Result<FluidSide, Error> {
-        let (mut start, topology) = (self.fluid.snapshot(), &fabric.topology);
+        let (start, topology) = (self.fluid.snapshot_for_later(), &fabric.topology);
         let mut traffic = Traffic::default();
-        traffic.add_under_way(&start);
+        traffic.add_under_way(&start.awake);
         let mut add_pairs = |records: &[Record]| {
             let transfers = records.iter().filter_map(|it| Transfer::of(it, topology));
             let within = transfers.filter(|it| it.span.until >= span.from);
@@ -234,10 +234,7 @@ impl Replay<'_> {
         // Most QPs of a large run are idle throughout any window, and opening them would take longer than its
         // packets. If packets get ahead of the fluid model and do need one, it is opened afresh.
         let used = FxHashSet::from_iter(traffic.pairs.iter().map(|&(src, dst, _)| (src, dst)));
-        for host in &mut start.hosts {
-            host.qps.retain(|qp| used.contains(&(host.runner.host(), qp.dst)));
-            host.qps.shrink_to_fit();
-        }
+        let start = self.fluid.complete(start, |src, dst| used.contains(&(src, dst)));
         let timeouts = crate::timeouts::of_fluid_model(&end, loads);
         Ok(FluidSide { start, progress, signals, ranks_under_way, traffic, timeouts })
     }

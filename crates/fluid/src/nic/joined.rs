@@ -60,6 +60,7 @@ impl Nic {
         }
         for &slot in &members {
             let qp = &mut self.qps[slot as usize];
+            qp.is_of_collective = true;
             if qp.epoch != cx.net.epoch {
                 qp.follow_routes(cx);
             }
@@ -67,6 +68,7 @@ impl Nic {
         Spread::new(members, &mut self.qps, cx.net, |members, qps| {
             let (first, slot) = (&qps[members[0] as usize], qps.len() as u32);
             let mut bundle = Qp::new((first.id, slot), first.address, unit, cx);
+            bundle.is_of_collective = true;
             bundle.control.members = members.len() as u16;
             append(bundle, qps);
             slot

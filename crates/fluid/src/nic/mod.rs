@@ -1,9 +1,10 @@
 //! The sending half of a host's NIC: it opens QPs, and steps those that have bytes to move.
 
 mod joined;
+pub(crate) mod sleep;
 
 use fabric_model::ecmp::QpOpener;
-use fabric_model::ids::{NodeId, QpId};
+use fabric_model::ids::{NodeId, Priority, QpId};
 use fabric_model::record::Posting;
 use fabric_model::workload::{ReadyMessage, launch_of};
 use fabric_model::{Fabric, prefetch};
@@ -22,6 +23,7 @@ use crate::lane::Lane;
 use crate::qp::Qp;
 use crate::routing::Address;
 use crate::spread::Spread;
+use sleep::{ASLEEP, MIN_SLOTS_TO_SLEEP, Sleepers};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(C)]
@@ -43,8 +45,11 @@ pub(crate) struct Nic {
     lag: u32,
     /// How many QPs have ever been opened.
     opened: u32,
-    /// The slots of the QPs that were opened for a single message, which has ended.
+    /// Idle QPs [sleep] once there are so many slots.
+    sleeps_at: u32,
+    /// The slots of the QPs that sleep, and of those that were opened for a single message which has ended.
     free_slots: Vec<u32>,
+    pub sleepers: Sleepers,
     opener: Box<QpOpener>,
     /// The spreads, and the index of each by the key of its first pool, its number of channels and the last of them.
     pub spreads: Vec<Spread>,
@@ -54,6 +59,7 @@ pub(crate) struct Nic {
 /// QPs that carry messages in turn.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 struct Pool {
+    /// Their slots, unless they are [`ASLEEP`].
     qps: SmallVec<[u32; 4]>,
     /// How many QPs it will have. That is 0 if each message gets its own.
     size: u32,
@@ -69,7 +75,9 @@ impl Nic {
             has_timed_messages: false,
             lag: 0,
             opened: 0,
+            sleeps_at: MIN_SLOTS_TO_SLEEP,
             free_slots: Vec::new(),
+            sleepers: Sleepers::new(),
             lanes: SmallVec::new(),
             wakes_at: NEVER,
             completions: Completions::default(),
@@ -85,9 +93,16 @@ impl Nic {
         self.qps.iter().filter(|qp| qp.is_open)
     }
 
+    /// Returns those of the open QPs that are `wanted`, in the order in which they were opened.
+    pub fn in_order(&self, wanted: impl Fn(&Qp) -> bool) -> impl Iterator<Item = &Qp> {
+        let mut qps = Vec::from_iter(self.open_qps().filter(|qp| wanted(qp)));
+        qps.sort_by_key(|qp| qp.id);
+        qps.into_iter()
+    }
+
     /// Iterates over the messages that have not ended, other than clear-to-sends.
     pub fn unfinished(&self) -> impl Iterator<Item = (&ReadyMessage, Posting)> {
-        let of_qps = self.open_qps().flat_map(|qp| {
+        let of_qps = self.in_order(|qp| !qp.messages.is_empty()).flat_map(|qp| {
             let messages = (qp.posted - qp.messages.len() as u64..).zip(&qp.messages);
             let own = messages
                 .filter(|(_, it)| it.join.is_none() && !it.ready.message.id.is_clear_to_send());
@@ -160,7 +175,8 @@ impl Nic {
     }
 
     #[inline]
-    pub fn post(&mut self, post: Post, cx: &Context<'_>) {
+    pub fn post(&mut self, post: &Post, cx: &Context<'_>) {
+        let post = post.clone();
         match post.ready.joined_channels() {
             Some(channels) => self.post_joined(post, channels, cx),
             None => self.post_to_qp(post, None, cx),
@@ -228,8 +244,14 @@ impl Nic {
         });
         let turn = pool.turn;
         pool.turn = if turn + 1 < pool.size { turn + 1 } else { 0 };
-        if let Some(&id) = pool.qps.get(turn as usize) {
-            return id;
+        match pool.qps.get(turn as usize) {
+            Some(&slot) if slot & ASLEEP == 0 => return slot,
+            Some(&entry) => {
+                let slot = self.wake_sleeper(entry);
+                self.pools.entry(key).and_modify(|pool| pool.qps[turn as usize] = slot);
+                return slot;
+            }
+            None => {}
         }
         let (slot, is_pooled) =
             (self.free_slots.pop().unwrap_or(self.qps.len() as u32), pool.size > 0);
@@ -247,11 +269,17 @@ impl Nic {
         let address = Address { src: self.host, dst: ready.message.dst, port, entropy };
         let qp = Qp::new((self.opened, slot), address, ready, cx);
         self.opened += 1;
-        if let Some(closed) = self.qps.get_mut(slot as usize) {
-            *closed = qp;
-            return;
+        self.put_in_slot(qp);
+    }
+
+    /// Puts a `qp` into its slot, which is free or is the next new one, and returns that.
+    fn put_in_slot(&mut self, qp: Qp) -> u32 {
+        let slot = qp.slot;
+        match self.qps.get_mut(slot as usize) {
+            Some(closed) => *closed = qp,
+            None => append(qp, &mut self.qps),
         }
-        append(qp, &mut self.qps);
+        slot
     }
 
     /// Moves the active QPs to the routes that hold after a fault has begun or ended.
@@ -329,10 +357,13 @@ fn append(qp: Qp, qps: &mut Vec<Qp>) {
     qps.push(qp);
 }
 
-/// Returns a message's destination, priority and channel as one number.
 #[inline]
 fn key_of(ready: &ReadyMessage) -> u64 {
-    u64::from(ready.message.dst.0) << 16
-        | (ready.message.priority.index() as u64) << 8
-        | u64::from(ready.channel)
+    pool_key(ready.message.dst, ready.message.priority, ready.channel)
+}
+
+/// Returns a destination, a priority and a channel as one number.
+#[inline]
+fn pool_key(dst: NodeId, priority: Priority, channel: u8) -> u64 {
+    u64::from(dst.0) << 16 | (priority.index() as u64) << 8 | u64::from(channel)
 }

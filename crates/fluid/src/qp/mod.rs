@@ -118,6 +118,8 @@ pub(crate) struct Qp {
     pub priority: Priority,
     pub channel: u8,
     pub is_open: bool,
+    /// Whether it was opened for a collective, or a spread knows it by its slot.
+    pub is_of_collective: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -201,6 +203,7 @@ impl Qp {
             most_waiting: 0,
             meets_congestion: false,
             is_open: true,
+            is_of_collective: first.is_of_nccl(),
             reads_acks: control.reads_acks,
             messages: VecDeque::new(),
             end: 0,
@@ -257,6 +260,15 @@ impl Qp {
             && self.credit.is_none()
             && !self.route.data.is_empty()
             && (&self.route.data, &self.route.acks) == (&other.route.data, &other.route.acks)
+    }
+
+    /// Returns whether nothing but its pool refers to the QP. Those of collectives would soon be woken again.
+    pub fn can_sleep(&self) -> bool {
+        self.messages.is_empty()
+            && !self.is_active
+            && self.is_open
+            && !self.is_of_collective
+            && self.tally.open.is_none()
     }
 
     /// Returns whether the QP stands for several.
