@@ -23,10 +23,13 @@ const BASE_BYTES: f64 = 100e6;
 const BYTES_PER_PORT: f64 = 0.9e3;
 /// What a port adds to that if packets reach its node.
 const BYTES_PER_BUILT_PORT: f64 = 4e3;
-/// What a QP takes in either model, with the recorder's share and a checkpoint. The report takes as much later.
+/// What a QP takes with packets, with the recorder's share and a checkpoint. The report takes as much later.
 const BYTES_PER_QUEUE_PAIR: f64 = 1.5e3;
+/// The same in the fluid model, with its route for clear-to-sends, and for a QP that sleeps there.
+const BYTES_PER_FLUID_QUEUE_PAIR: f64 = 2.8e3;
+const BYTES_PER_SLEEPING_QUEUE_PAIR: f64 = 0.6e3;
 /// The part of the fluid model's memory that a window takes while it runs that model again, without a recorder.
-const SHARE_FOR_REPLAY: f64 = 0.7;
+const SHARE_FOR_REPLAY: f64 = 0.9;
 /// What the restart points of a sampled run take.
 const BYTES_OF_POINTS_PER_QUEUE_PAIR: f64 = 10e3;
 const MAX_BYTES_OF_POINTS: f64 = 1e9;
@@ -124,7 +127,10 @@ impl MemoryNeeds {
         let tables = rows.clamp(0.0, MAX_ROWS_IN_MEMORY) * BYTES_PER_ROW
             + operation_rows * BYTES_PER_OPERATION;
         let nodes = built_ports * BYTES_PER_BUILT_PORT + ranks * BYTES_PER_RANK;
-        let fluid = queue_pairs + ranks * BYTES_PER_FLUID_RANK;
+        let fluid = (census.data_queue_pairs - census.idle_queue_pairs)
+            * BYTES_PER_FLUID_QUEUE_PAIR
+            + census.idle_queue_pairs * BYTES_PER_SLEEPING_QUEUE_PAIR
+            + ranks * BYTES_PER_FLUID_RANK;
         // A window drops its fluid model before it builds nodes, and opens only the QPs that are busy.
         // A span of a run with full coverage opens them all.
         let of_span = if fabric.settings.has_all_packets() { queue_pairs } else { 0.0 };

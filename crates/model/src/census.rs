@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rustc_hash::FxHashMap;
 
 use crate::experiment::Experiment;
+use crate::fabric::Fabric;
 use crate::ids::NodeId;
 use crate::path_lengths::{LeafDistances, PathLength};
 use crate::random::Random;
@@ -24,6 +25,9 @@ const MAX_SAMPLES: usize = 4096;
 /// simulator about as much as 16 full packets that each cross four links, so that is the most that
 /// such a transfer counts for in a run's progress.
 pub(crate) const MAX_WORK_OF_SCALE_UP_TRANSFER: Bytes = Bytes(16 * 4096);
+
+/// A host of reads, writes or background traffic is taken to have messages on at most so many QPs at a time.
+const MAX_BUSY_QUEUE_PAIRS_OF_HOST: f64 = 64.0;
 
 const ONE_LINK: PathLength = PathLength {
     links: 1,
@@ -47,6 +51,10 @@ pub struct Census {
     pub ack_transmissions: f64,
     /// The queue pairs that send on the network.
     pub queue_pairs: f64,
+    /// The same without those that carry only clear-to-sends, and with a relay's counted once.
+    pub data_queue_pairs: f64,
+    /// How many of those are idle at a time, because they belong to reads, writes or background traffic with many peers.
+    pub idle_queue_pairs: f64,
     /// What [`ProgressCounters::work`](crate::ProgressCounters::work) will come to.
     pub work: f64,
 }
@@ -64,6 +72,8 @@ struct Counter<'a> {
     stop: Time,
     random: Random,
     total: Census,
+    /// By how many its `queue_pairs` exceed the `data_queue_pairs`.
+    without_data: f64,
 }
 
 impl Census {
@@ -85,10 +95,22 @@ impl Census {
             None => &LeafDistances::new(&fabric.topology, |_| ONE_LINK),
         };
         let random = Random::new(0, "census", 0);
-        let mut counter = Counter { experiment, distances, stop, random, total: Self::default() };
+        let mut counter = Counter {
+            experiment,
+            distances,
+            stop,
+            random,
+            total: Self::default(),
+            without_data: 0.0,
+        };
         for load in &fabric.loads {
             let before = counter.total;
             counter.add_load(load);
+            if !load.is_of_collectives() {
+                let busy = load.hosts.len() as f64 * MAX_BUSY_QUEUE_PAIRS_OF_HOST;
+                let opened = counter.total.queue_pairs - before.queue_pairs;
+                counter.total.idle_queue_pairs += (opened - busy).max(0.0);
+            }
             if stop != Time::NEVER {
                 let hosts = load.hosts.iter().copied();
                 counter.cut_short(before, share_offered(load, stop), hosts, stop);
@@ -100,6 +122,7 @@ impl Census {
             let senders = BTreeSet::from_iter(experiment.flows.iter().map(|it| it.src));
             counter.cut_short(before, 1.0, senders.into_iter(), stop);
         }
+        counter.total.data_queue_pairs = counter.total.queue_pairs - counter.without_data;
         counter.total
     }
 
@@ -211,7 +234,7 @@ impl Counter<'_> {
     /// Adds collective operations and sends, each of which is executed some number of times.
     fn add_calls<'p>(&mut self, calls: impl Iterator<Item = (&'p Communicator, &'p Plan, f64)>) {
         // The plans of a communicator reuse its connections.
-        let mut connections = Vec::<(&Communicator, f64)>::new();
+        let mut connections = Vec::<(&Communicator, f64, f64)>::new();
         for (communicator, plan, times) in calls {
             let (volume, hops) = (plan.volume(), plan.network_hops(communicator));
             let bytes: f64 = hops.sample.iter().map(|hop| hop.bytes).sum();
@@ -226,12 +249,21 @@ impl Counter<'_> {
             let transfers = volume.messages - volume.network_messages;
             let bytes_each = Bytes((volume.scale_up_bytes / transfers.max(1.0)) as u64);
             self.add(Batch { messages: times * transfers, bytes_each }, 0.0);
-            match connections.last_mut().filter(|(last, _)| std::ptr::eq(*last, communicator)) {
-                Some((_, most)) => *most = most.max(hops.queue_pairs),
-                None => connections.push((communicator, hops.queue_pairs)),
+            let Fabric { settings, topology, .. } = &self.experiment.fabric;
+            let ports =
+                hops.sample.first().map_or(1, |it| topology.ports_towards(it.src, it.dst).count());
+            let per_connection = settings.nccl.qps(&settings.nic, ports) as f64;
+            let own = hops.connections.map_or(hops.queue_pairs, |it| it * per_connection);
+            match connections.last_mut().filter(|(last, ..)| std::ptr::eq(*last, communicator)) {
+                Some((_, all, with_data)) => {
+                    *all = all.max(hops.queue_pairs);
+                    *with_data = with_data.max(own);
+                }
+                None => connections.push((communicator, hops.queue_pairs, own)),
             }
         }
-        self.total.queue_pairs += connections.iter().map(|(_, count)| count).sum::<f64>();
+        self.total.queue_pairs += connections.iter().map(|it| it.1).sum::<f64>();
+        self.without_data += connections.iter().map(|it| it.1 - it.2).sum::<f64>();
     }
 
     fn add_job(&mut self, load: &Load, job: &Job) {

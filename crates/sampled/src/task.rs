@@ -120,18 +120,19 @@ impl WindowTask {
         let summary = fabric_engine::initial_summary(experiment, "window", "window");
         let summary = &Summary { engine: None, ..summary };
         let loads = &Loads::of(summary);
-        let fluid = self.model(experiment, threads.cores())?;
-        let mut replay = Replay { fluid, threads, should_stop };
-        replay.advance(span.from, |_| {})?;
-        let state = (self.share < MAX_THINNED_SHARE).then(|| replay.fluid.state().clone());
-        let whole = replay.measure(span, loads, fabric)?;
+        // A copy of the model would double the memory, and only windows that begin at a restart point are thinned.
+        let replay = || {
+            let fluid = self.model(experiment, threads.cores())?;
+            let mut replay = Replay { fluid, threads, should_stop };
+            replay.advance(span.from, |_| {}).map(|_| replay)
+        };
+        let whole = replay()?.measure(span, loads, fabric)?;
         let measure_without = |are_left_out: &dyn Fn(NodeId) -> bool| {
-            let mut fluid = Fluid::from_state(experiment, state.clone().expect("it was kept"))?;
-            fluid.leave_out(are_left_out);
-            Replay { fluid, threads, should_stop }.measure(span, loads, fabric)
+            let mut replay = replay()?;
+            replay.fluid.leave_out(are_left_out);
+            replay.measure(span, loads, fabric)
         };
         let (share, side) = self.thinned(whole, &fabric.topology, measure_without)?;
-        drop(state);
         let (until, required_tags) = (span.until, &self.required_tags);
         let ranks_under_way = &side.ranks_under_way;
         let packets = PacketWindow { experiment, summary, until, required_tags, ranks_under_way };

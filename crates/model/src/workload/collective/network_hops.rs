@@ -3,7 +3,7 @@
 use rustc_hash::FxHashSet;
 
 use super::plan::Schedule;
-use super::{Communicator, Plan};
+use super::{Communicator, Operation, Plan};
 use crate::ids::NodeId;
 use crate::random::Random;
 
@@ -29,6 +29,8 @@ pub(crate) struct NetworkHops {
     pub clear_to_sends: f64,
     /// The QPs of all ranks.
     pub queue_pairs: f64,
+    /// Under NCCL, the connections that have QPs for data. One that several ranks share counts once.
+    pub connections: Option<f64>,
 }
 
 impl Plan {
@@ -50,6 +52,13 @@ impl Plan {
                     let own = schedule.network_hops(self.call(), communicator, sender);
                     // Each connection has one more QP, for its clear-to-sends.
                     hops.queue_pairs += weight * own.len() as f64 * (schedule.stripes() + 1.0);
+                    // The ranks of an all-to-all that reach a peer through a relay use the relay's own QP.
+                    let (host, is_all_to_all) = (
+                        communicator.hosts()[sender],
+                        self.call().operation == Operation::AllToAll,
+                    );
+                    let unshared = own.iter().filter(|it| !is_all_to_all || it.src == host).count();
+                    *hops.connections.get_or_insert(0.0) += weight * unshared as f64;
                     hops.clear_to_sends = self.volume().network_messages / schedule.stripes();
                     hops.sample.extend(own);
                 }
