@@ -3,11 +3,12 @@
 use serde::{Deserialize, Serialize};
 
 use crate::bursts::Bursts;
+use crate::clock::Step;
 use crate::meter::Meter;
 use crate::observations::LateRoundTrips;
 use crate::port_load::PortLoad;
 use crate::random_queue::RandomQueue;
-use crate::shared::{Count, Flag, Real, Stamped};
+use crate::shared::{Count, Flag, Flags, Real, Stamped, StepNumber};
 use crate::shown_queue::ShownQueue;
 
 /// The index of a link: one port, or all the ports over which packets are sprayed.
@@ -27,7 +28,9 @@ pub(crate) struct Board {
     /// The queues of the first class by link, then those of the second, and so on.
     queues: Vec<QueueCell>,
     /// Serve: whether each link has a backlog or a pause. If not, its queues' figures mean nothing.
-    pub is_congested: Vec<Flag>,
+    pub is_congested: Flags,
+    /// Send and settle: whether some thread serves each link.
+    pub is_listed: Flags,
     /// Send: the credit that QPs ask of the host to which each link leads.
     pub asked: Vec<Stamped>,
     /// Send: under RCCC, how many QPs have bytes to send over each link of a host.
@@ -48,7 +51,7 @@ pub(crate) struct Board {
     pub has_corruption: Flag,
 }
 
-/// The first cache line has all that a QP needs, unless it reads telemetry.
+/// It fills one cache line.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[repr(C, align(64))]
 pub(crate) struct LinkCell {
@@ -58,13 +61,21 @@ pub(crate) struct LinkCell {
     pub capacity: u64,
     /// The link of the other direction.
     pub reverse: LinkId,
-    /// Whether some thread serves the link.
-    pub is_listed: Flag,
-    /// Serve: the last step in which the link was served. Its queues may have ended that step empty.
-    pub served_step: Count,
+    /// Serve: the low bits of the last step in which the link was served.
+    pub served_step: StepNumber,
     /// Send: the queue that is too short for the link to be served.
     pub random_queue: RandomQueue,
 }
+
+impl LinkCell {
+    /// Returns whether the link has been served in this `step`. Its queues may have ended it empty.
+    #[inline]
+    pub fn was_served(&self, step: &Step) -> bool {
+        self.served_step.get() == step.number as u32
+    }
+}
+
+const _: () = assert!(size_of::<LinkCell>() == 64);
 
 /// The egress queue of one link and class.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -146,7 +157,8 @@ impl Board {
         Self {
             links: vec![LinkCell::default(); links],
             queues: vec![QueueCell::default(); links * classes],
-            is_congested: vec![Flag::default(); links],
+            is_congested: Flags::new(links),
+            is_listed: Flags::new(links),
             sharers: vec![Stamped::default(); links],
             asked: vec![Stamped::default(); links],
             pools: vec![Count::default(); pools],
@@ -160,8 +172,9 @@ impl Board {
     }
 
     pub fn has_size(&self, links: usize, classes: usize, pools: usize) -> bool {
-        [self.links.len(), self.is_congested.len(), self.queues.len(), self.pools.len()]
-            == [links, links, links * classes, pools]
+        [self.links.len(), self.queues.len(), self.pools.len()] == [links, links * classes, pools]
+            && self.is_congested.has_size(links)
+            && self.is_listed.has_size(links)
             && [self.asked.len(), self.sharers.len()] == [links; 2]
     }
 
@@ -178,7 +191,7 @@ impl Board {
     /// Returns a queue if its link has a backlog or a pause.
     #[inline]
     pub fn congested(&self, link: LinkId, class: u8) -> Option<&QueueCell> {
-        self.is_congested[link as usize].get().then(|| self.queue(link, class))
+        self.is_congested.get(link).then(|| self.queue(link, class))
     }
 
     /// Returns whether pauses make [`Self::wait_along`] these `links` a guess.

@@ -90,7 +90,7 @@ impl<'a> Context<'a> {
     /// Makes sure that some thread serves `link`.
     #[inline]
     pub fn list(&mut self, link: LinkId) {
-        if self.board.link(link).is_listed.raise() {
+        if self.board.is_listed.change_to(link, true) {
             self.listed.push(link);
         }
     }

@@ -208,13 +208,16 @@ impl Lane {
         if self.wakes_at >= cx.step.until {
             return;
         }
+        if stage == 1 {
+            prefetch(cx.board.link(self.link));
+        }
         if self.watching + self.bundles > 0 && stage == 1 {
             return prefetch(&self.entries[..]);
         }
         for entry in self.entries.iter().take(if self.watching > 0 { usize::MAX } else { 0 }) {
             if entry.wait.watch.is_reached(self.class, cx, |queue| queue.next_head.get()) {
                 let qp = &qps[entry.qp as usize];
-                if stage == 2 { qp.prefetch_for_settling(cx) } else { qp.prefetch_backlog() }
+                if stage == 2 { qp.prefetch_for_settling() } else { qp.prefetch_backlog() }
             }
         }
         let (earlier, later) = self.entries.split_at(self.turn as usize);
@@ -225,7 +228,7 @@ impl Lane {
             match stage {
                 1 => prefetch(entry),
                 _ if entry.wait.sends_at >= cx.step.until => {}
-                2 => qps[entry.qp as usize].prefetch_for_sending(cx),
+                2 => qps[entry.qp as usize].prefetch_for_sending(),
                 _ => qps[entry.qp as usize].prefetch_route(cx),
             }
         }
@@ -236,11 +239,18 @@ impl Lane {
         if self.wakes_at >= cx.step.until {
             return;
         }
+        match stage {
+            1 => prefetch(cx.board.link(self.link)),
+            2 if cx.net.ack_share > MIN_ACK_SHARE => {
+                prefetch(cx.board.link(cx.board.link(self.link).reverse));
+            }
+            _ => {}
+        }
         for entry in self.candidates().map(|index| &self.entries[index]) {
             match stage {
                 1 => prefetch(entry),
                 _ if !entry.is_visited => {}
-                2 => qps[entry.qp as usize].prefetch_for_settling(cx),
+                2 => qps[entry.qp as usize].prefetch_for_settling(),
                 _ => qps[entry.qp as usize].prefetch_arrival(cx),
             }
         }

@@ -12,8 +12,7 @@ pub(crate) struct Meter {
     /// For each length of a round, the bytes that are offered in every step until the current one ends.
     rounds: [Stamped; ROUNDS.len()],
     /// The bytes of earlier single steps, and those of all rounds.
-    of_earlier_steps: Count,
-    of_all_rounds: Count,
+    others: Count,
 }
 
 impl Meter {
@@ -31,7 +30,7 @@ impl Meter {
     /// Adds `bytes` to a `step` and to each later one of its `round`, and returns the step's sum so far.
     #[inline]
     pub fn add_for_round(&self, step: &Step, round: usize, bytes: u64) -> u64 {
-        self.of_all_rounds.add(bytes * step.left_of(round));
+        self.others.add(bytes * step.left_of(round));
         self.rounds[round].add(step.round_ends[round], bytes);
         self.in_step(step)
     }
@@ -58,12 +57,12 @@ impl Meter {
 
     #[inline]
     pub fn total(&self) -> u64 {
-        self.of_earlier_steps.get().wrapping_add(self.step.latest() + self.of_all_rounds.get())
+        self.others.get().wrapping_add(self.step.latest())
     }
 
     /// Makes the total count the bytes that were `sent` in place of those that were `offered`.
+    #[inline]
     pub fn correct(&self, offered: u64, sent: u64) {
-        self.of_earlier_steps
-            .set(self.of_earlier_steps.get().wrapping_add(sent).wrapping_sub(offered));
+        self.others.change(offered, sent);
     }
 }

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 
 use fabric_model::ids::{NodeId, PortId};
+use fabric_model::prefetch;
 use fabric_model::record::{Event, Record, WatchdogStep};
 use fabric_model::units::{Bytes, Duration};
 use serde::{Deserialize, Serialize};
@@ -112,6 +113,21 @@ impl BusyLink {
         Self { id, queues, in_pool: 0, in_headroom: 0, since: cx.step.from }
     }
 
+    /// Starts loading what serving the link will need. The second `stage` reads what the first has loaded.
+    #[inline]
+    pub fn prefetch(&self, stage: usize, cx: &Context<'_>) {
+        if stage == 0 {
+            prefetch(cx.net.link(self.id));
+            prefetch(cx.board.link(self.id));
+            return (0..self.queues.len())
+                .for_each(|it| prefetch(cx.board.queue(self.id, it as u8)));
+        }
+        prefetch(cx.board.link(cx.board.link(self.id).reverse));
+        for batch in self.queues.iter().filter_map(|queue| queue.batches.front()) {
+            prefetch(batch);
+        }
+    }
+
     /// Sends one step's bytes, and tells the QPs which those are.
     pub fn serve(&mut self, cx: &mut Context<'_>) {
         let (link, cell, step) = (cx.net.link(self.id), cx.board.link(self.id), cx.step.number);
@@ -159,15 +175,12 @@ impl BusyLink {
         }
         assert!(all_sent <= cell.capacity, "a link has sent more than its rate allows");
         cell.load.correct(total, all_sent);
-        cell.served_step.set(step);
+        cell.served_step.set(step as u32);
         let held = cx.board.pools[link.pool as usize].get();
         cx.board.pool_peaks[link.pool as usize].raise_to(held);
         cx.signals.fullest_buffer =
             cx.signals.fullest_buffer.max(cx.net.in_one_switch(link.pool, held));
-        let flag = &cx.board.is_congested[self.id as usize];
-        if flag.get() != is_congested {
-            flag.set(is_congested);
-        }
+        cx.board.is_congested.change_to(self.id, is_congested);
     }
 
     /// Shares the `capacity` of a slow receiver, which has one queue for all classes, in the order in which their bytes came.
@@ -211,9 +224,9 @@ impl BusyLink {
             cx.board.headrooms[pool].change(self.in_headroom, in_headroom);
             self.in_headroom = in_headroom;
         }
-        let is_congested = cx.board.is_congested[self.id as usize].get();
+        let is_congested = cx.board.is_congested.get(self.id);
         if !is_congested {
-            cx.board.link(self.id).is_listed.set(false);
+            cx.board.is_listed.change_to(self.id, false);
             for (class, queue) in self.queues.iter_mut().enumerate() {
                 let place = Place::of(self.id, class, cx);
                 place.cell.was_paused.set(false);

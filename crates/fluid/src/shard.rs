@@ -2,6 +2,7 @@
 
 use std::sync::{Mutex, MutexGuard};
 
+use fabric_forkjoin::MAX_TASKS_PER_THREAD;
 use fabric_model::ids::NodeId;
 use fabric_model::packet::HostEvent;
 
@@ -13,7 +14,10 @@ use crate::queue::BusyLink;
 use crate::shared::{Count, Flag};
 
 /// A job's hosts are neighbours and should be on all threads, so each thread has several shards.
-const SHARDS_PER_THREAD: usize = 8;
+const MIN_SHARDS_PER_THREAD: usize = 8;
+
+/// In a large run, one stage of one job may have most of the work. So a shard has no more hosts than this, if it can.
+const MAX_HOSTS_PER_SHARD: usize = 128;
 
 /// Shards prefetch if each thread has more hosts than this, which is about what its own cache holds.
 const MAX_CACHED_HOSTS: usize = 96;
@@ -55,7 +59,9 @@ struct Mail {
 impl Team {
     pub fn new(places: Vec<Place>, domains: &[Domain], threads: usize) -> Self {
         let hosts: usize = domains.iter().map(|domain| domain.hosts.len()).sum();
-        let shards = if threads == 1 { 1 } else { threads * SHARDS_PER_THREAD };
+        let per_thread = (hosts / MAX_HOSTS_PER_SHARD / threads)
+            .clamp(MIN_SHARDS_PER_THREAD, MAX_TASKS_PER_THREAD);
+        let shards = if threads == 1 { 1 } else { threads * per_thread };
         let (mut owners, mut sizes, mut held) = (Vec::new(), vec![0], 0);
         for domain in domains {
             // A shard ends at the first domain that begins beyond its share of the hosts.
@@ -183,8 +189,11 @@ impl<'a> Shard<'a> {
     }
 
     pub fn serve(&mut self) {
-        for link in &mut self.links {
-            link.serve(&mut self.cx);
+        for index in 0..self.links.len() {
+            for (stage, ahead) in [(0, 4), (1, 2)].into_iter().filter(|_| self.is_large) {
+                self.links.get(index + ahead).inspect(|it| it.prefetch(stage, &self.cx));
+            }
+            self.links[index].serve(&mut self.cx);
         }
     }
 

@@ -35,13 +35,36 @@ macro_rules! shared {
 
 shared!(Flag, AtomicBool, bool, std::convert::identity, std::convert::identity);
 shared!(Real, AtomicU32, f32, f32::to_bits, f32::from_bits);
+shared!(StepNumber, AtomicU32, u32, std::convert::identity, std::convert::identity);
 shared!(Count, AtomicU64, u64, std::convert::identity, std::convert::identity);
 
-impl Flag {
-    /// Sets the flag, and returns whether this call was the one that changed it.
+/// One flag for each link. All of them fit into a core's first cache.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Flags(Vec<Count>);
+
+impl Flags {
+    pub fn new(count: usize) -> Self {
+        Self(vec![Count::default(); count.div_ceil(64)])
+    }
+
+    pub fn has_size(&self, count: usize) -> bool {
+        self.0.len() == count.div_ceil(64)
+    }
+
     #[inline]
-    pub fn raise(&self) -> bool {
-        !self.get() && !self.0.swap(true, Relaxed)
+    pub fn get(&self, index: u32) -> bool {
+        self.0[index as usize / 64].get() >> (index % 64) & 1 == 1
+    }
+
+    /// Gives a flag this `value`, and returns whether this call was the one that changed it.
+    #[inline]
+    pub fn change_to(&self, index: u32, value: bool) -> bool {
+        let (word, bit) = (&self.0[index as usize / 64].0, 1 << (index % 64));
+        self.get(index) != value
+            && match value {
+                true => word.fetch_or(bit, Relaxed) & bit == 0,
+                false => word.fetch_and(!bit, Relaxed) & bit != 0,
+            }
     }
 }
 

@@ -130,7 +130,13 @@ fn qps_of(
 }
 
 /// Returns a `qp` with these `messages`, and with the state of the `sender` that has last sent for it.
-fn state_of(qp: &Qp, sender: &Qp, messages: Vec<UnderWay>, now: Picos, net: &Network<'_>) -> QpState {
+fn state_of(
+    qp: &Qp,
+    sender: &Qp,
+    messages: Vec<UnderWay>,
+    now: Picos,
+    net: &Network<'_>,
+) -> QpState {
     let (state, limits, acked) = sender.control_at(now, net);
     QpState {
         id: QpId(qp.id),

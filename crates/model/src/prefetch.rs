@@ -28,7 +28,7 @@ pub(crate) fn prefetch_table<T>(items: &[T], bytes: usize) {
 
 /// Starts loading these cache `lines` of `value`, which are counted from its start.
 #[inline(always)]
-pub(crate) fn prefetch_lines<T>(value: &T, lines: std::ops::Range<usize>) {
+pub fn prefetch_lines<T>(value: &T, lines: std::ops::Range<usize>) {
     let first = std::ptr::from_ref(value).cast::<u8>();
     lines.for_each(|line| prefetch_line(first.wrapping_add(line * CACHE_LINE)));
 }

@@ -2,12 +2,12 @@
 
 use std::collections::VecDeque;
 
-use fabric_model::prefetch;
 use fabric_model::random::Random;
 use fabric_model::schemes::plugin::Handler;
 use fabric_model::schemes::{Ack, AnyScheme, AnyState, CcEvent, Path, SendLimits};
 use fabric_model::telemetry::{Hop, Telemetry};
 use fabric_model::units::{Bytes, Duration};
+use fabric_model::{prefetch, prefetch_lines, prefetch_start};
 use serde::{Deserialize, Serialize};
 
 use super::telemetry::{HopLoad, Sending};
@@ -33,7 +33,7 @@ pub(super) const BYTES_PER_PICO: f64 = 1.0 / 8e12;
 const TELEMETRY_PATH: u32 = u32::MAX;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-#[repr(C)]
+#[repr(C, align(64))]
 pub(crate) struct Control {
     pub limits: SendLimits,
     /// The time of the scheme's last event.
@@ -41,17 +41,20 @@ pub(crate) struct Control {
     /// The bytes that have been sent and are not known to have arrived or to be lost. They are counted
     /// only if the scheme `reads_acks`.
     pub in_flight: u64,
+    /// When the answer to an RTT probe arrives, and the round trip that it shows.
+    rtt_answer: (Picos, Picos),
+
     pub reads_acks: bool,
     /// How many QPs this one stands for, if it is a [bundle](crate::spread). The scheme sees the share of one.
     pub members: u16,
-    /// When each CNP arrives that is on its way.
-    cnps: VecDeque<Picos>,
-    /// When the answer to an RTT probe arrives, and the round trip that it shows.
-    rtt_answer: (Picos, Picos),
     pub path: Path,
     /// When the receiver may send the next CNP.
     next_cnp: Picos,
+
+    /// When each CNP arrives that is on its way.
+    cnps: VecDeque<Picos>,
     acks: VecDeque<Acks>,
+
     /// The bytes of the congestion window that the scheme knows to be acknowledged.
     pub acked: u64,
     /// The byte counter of the one hop that telemetry shows, which stands for the busiest.
@@ -105,13 +108,18 @@ impl Control {
         }
     }
 
+    /// Starts loading the fields that every visit needs.
     #[inline]
     pub(super) fn prefetch(&self) {
-        prefetch(&self.limits.next_tick);
+        prefetch(&self.clock);
         prefetch(&self.members);
-        prefetch(&self.path.line_rate);
         prefetch(&self.acks);
-        prefetch(&self.hop_at);
+    }
+
+    /// Starts loading the rest of what the scheme needs. That is enough for the one hop of telemetry that it sees.
+    #[inline]
+    pub(super) fn prefetch_state(&self) {
+        prefetch_lines(&self.acked, 0..3);
     }
 
     #[inline]
@@ -119,8 +127,10 @@ impl Control {
         if let Some(cnp) = self.cnps.back() {
             prefetch(cnp);
         }
-        if let Some(acks) = self.acks.back() {
-            prefetch(acks);
+        match self.acks.back() {
+            Some(acks) => prefetch_lines(acks, 0..2),
+            None if self.reads_acks => prefetch_start(self.acks.as_slices().1),
+            None => {}
         }
     }
 

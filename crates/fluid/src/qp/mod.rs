@@ -77,8 +77,6 @@ pub(crate) struct Qp {
     pub slot: u32,
     /// The link of the port on which the QP sends.
     pub link: LinkId,
-    /// How many faults had begun or ended when `route` was found.
-    pub epoch: u32,
     pub class: u8,
     /// The class of the ACKs, if they share one with any data.
     ack_class: Option<u8>,
@@ -91,14 +89,18 @@ pub(crate) struct Qp {
     pub meets_congestion: bool,
     /// The steps between the QP's turns, when it last had one.
     stride: u8,
+
+    pub route: Route,
+    pacer: Pacer,
+
+    transit: Transit,
     reads_acks: bool,
     /// The most messages that have waited to be sent together, since the QP last had none.
     most_waiting: u8,
+    /// The bytes that have arrived through marking queues, and do not yet make a packet.
+    part_of_packet: u32,
+    random: Random,
 
-    pub route: Route,
-    transit: Transit,
-
-    pacer: Pacer,
     pub control: Control,
 
     /// How many messages have ever been posted.
@@ -106,13 +108,12 @@ pub(crate) struct Qp {
     /// When the last message arrived, and when the last ACK of a message does.
     last_delivery: Picos,
     last_ack: Picos,
-    ring: RingLatency,
     pub id: u32,
     pub address: Address,
+    /// How many faults had begun or ended when `route` was found.
+    pub epoch: u32,
+    ring: RingLatency,
     probe: Probe,
-    random: Random,
-    /// The bytes that have arrived through marking queues, and do not yet make a packet.
-    part_of_packet: u32,
     pub tally: Tally,
     pub outage: Option<Box<Outage>>,
     pub priority: Priority,

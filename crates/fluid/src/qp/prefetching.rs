@@ -10,28 +10,26 @@ impl Qp {
     pub fn prefetch_for_posting(&self) {
         prefetch(&self.end);
         prefetch(&self.sent_in_step);
+        prefetch(&self.route.data);
+        prefetch(&self.transit.held);
         prefetch(&self.posted);
     }
 
     /// Starts loading the fields that every visit needs.
     #[inline]
-    pub fn prefetch_for_settling(&self, cx: &Context<'_>) {
+    pub fn prefetch_for_settling(&self) {
         prefetch(&self.end);
         prefetch(&self.sent_in_step);
         prefetch(&self.route.data);
-        prefetch(&self.transit.held);
         prefetch(&self.route.fixed);
-        prefetch(&self.pacer.held_until);
-        if cx.net.fabric.needs.depends_on_prompt_acks() {
-            self.control.prefetch();
-        }
+        prefetch(&self.transit.held);
+        self.control.prefetch();
     }
 
     #[inline]
-    pub fn prefetch_for_sending(&self, cx: &Context<'_>) {
-        self.prefetch_for_settling(cx);
-        prefetch(&self.control.state);
-        self.control.prefetch();
+    pub fn prefetch_for_sending(&self) {
+        self.prefetch_for_settling();
+        self.control.prefetch_state();
     }
 
     #[inline]
@@ -67,9 +65,7 @@ impl Qp {
         self.transit.prefetch();
         if self.arriving < self.sending {
             prefetch(&self.last_ack);
-        }
-        if self.meets_congestion {
-            prefetch(&self.random);
+            prefetch(&self.ring);
         }
         if self.reads_acks || self.meets_congestion {
             self.control.prefetch_last_feedback();

@@ -76,7 +76,7 @@ impl Probe {
                 let [when_served, of_queue] = queue.port_load.now(cx);
                 when_served.max(*average) + of_queue
             } else {
-                if cell.served_step.get() == step {
+                if cell.was_served(&cx.step) {
                     drain_times = queue.shown.drain_times(base_rtt, cx);
                 }
                 let least = cell.random_queue.drain_time(utilisation, cell.capacity, cx);
@@ -94,7 +94,7 @@ impl Probe {
         let Some((link, since_last, drain_times)) = busiest else { return HopLoad::default() };
         let cell = cx.board.link(link);
         let recent = match has_had_break {
-            true if drain_times[1] > 0.0 && cell.served_step.get() == step => 1.0,
+            true if drain_times[1] > 0.0 && cell.was_served(&cx.step) => 1.0,
             true => cell.load.in_step(&cx.step) as f32 / cell.capacity as f32,
             false => since_last,
         };
@@ -105,6 +105,7 @@ impl Probe {
 }
 
 /// Adds the share of a `link` that ACKs take to the `utilisation` by its data.
+#[inline]
 fn with_acks(utilisation: f32, link: LinkId, cx: &Context<'_>) -> f32 {
     (utilisation + cx.acks_on(link) as f32 / cx.board.link(link).capacity as f32).min(1.0)
 }
