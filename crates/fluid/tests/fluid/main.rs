@@ -7,3 +7,4 @@ mod joined_units;
 mod queues;
 mod recovery;
 mod repeatability;
+mod sleeping_qps;
