@@ -1,22 +1,18 @@
-//! How much memory a run needs, and how much it may have.
+//! How much memory a run needs.
 //!
-//! The costs here were fitted to the peaks of whole commands. `journal/293-estimates-for-three-engines.md` has their
-//! errors.
+//! The costs here were fitted to the peaks of whole commands. Journals 293 and 1341 have their errors.
+
+mod reservations;
 
 use std::collections::BTreeSet;
-use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 
 use fabric_model::settings::Engine;
 use fabric_model::topology::Tier;
-use fabric_model::units::Bytes;
 use fabric_model::{Census, Experiment};
-use fabric_records::MEMORY_LIMIT;
 
 use crate::Placement;
 use crate::recorder::{planned_operations, thins_operations};
-
-/// The environment variable that replaces the memory which the system reports.
-const LIMIT_VARIABLE: &str = "FABRIC_BENCH_MEMORY";
+pub use reservations::{Reservation, WindowMemory, is_memory_short};
 
 const BASE_BYTES: f64 = 100e6;
 /// What the topology, the totals and the report take for any port.
@@ -50,14 +46,6 @@ const MAX_BYTES_OF_PATH: f64 = 50e3;
 /// How many switches a path has between its leaves in a fabric of three tiers.
 const UPPER_SWITCHES_PER_PATH: f64 = 3.0;
 
-/// The windows of all runs share their memory, and seldom all need it at once. So a sampled run keeps only this part of
-/// a window's memory from other runs.
-const WINDOWS_PER_RUN: f64 = 0.5;
-
-/// What all [`Reservation`]s of this process hold.
-static RESERVED: Mutex<Held> = Mutex::new(Held::NOTHING);
-static RELEASED: Condvar = Condvar::new();
-
 /// The peak memory that one run is expected to need, with its report.
 #[derive(Debug, Clone, Copy)]
 pub struct MemoryNeeds {
@@ -68,34 +56,6 @@ pub struct MemoryNeeds {
     /// Those of the `bytes` that are the state of the packet engine's nodes.
     node_bytes: f64,
     has_windows: bool,
-}
-
-/// Memory that is set aside for one run or window, until this is dropped.
-#[derive(Debug)]
-pub struct Reservation(Held);
-
-/// The bytes of some reservations.
-#[derive(Debug, Clone, Copy)]
-struct Held {
-    of_runs: u64,
-    /// The part of those that any window may use.
-    for_windows: u64,
-    of_windows: u64,
-}
-
-impl Held {
-    const NOTHING: Self = Self { of_runs: 0, for_windows: 0, of_windows: 0 };
-
-    fn in_use(self) -> u64 {
-        self.of_runs - self.for_windows + self.of_windows
-    }
-
-    fn reserve(&mut self, more: Self) -> Reservation {
-        self.of_runs += more.of_runs;
-        self.for_windows += more.for_windows;
-        self.of_windows += more.of_windows;
-        Reservation(more)
-    }
 }
 
 impl MemoryNeeds {
@@ -158,64 +118,6 @@ impl MemoryNeeds {
         self.bytes + (windows - 1.0) * self.window_bytes
     }
 
-    /// Sets the run's memory aside, and first waits until the other runs of this process leave enough.
-    /// Fails, with a message for the user, if the run would not fit even alone.
-    pub fn reserve(self) -> Result<Reservation, String> {
-        Ok(self.reserve_within(self.limit()?))
-    }
-
-    /// Does as [`Self::reserve`], but returns `None` in place of waiting.
-    pub fn try_reserve(self) -> Result<Option<Reservation>, String> {
-        let (limit, mut held) = (self.limit()?, reserved());
-        Ok(self.fits(*held, limit).then(|| held.reserve(self.of_run())))
-    }
-
-    fn limit(self) -> Result<u64, String> {
-        let (bytes, limit) = (self.bytes as u64, limit()?);
-        if bytes > limit {
-            return Err(format!(
-                "this run needs about {:.2} GB of memory, but only {:.2} GB can be had; use a smaller fabric \
-                 or load, or a larger machine, or set {LIMIT_VARIABLE} to a larger size to try all the same",
-                self.bytes / 1e9,
-                limit as f64 / 1e9
-            ));
-        }
-        Ok(limit)
-    }
-
-    /// Windows that take more than their runs have reserved end soon, so they keep no run from beginning.
-    fn fits(self, held: Held, limit: u64) -> bool {
-        held.of_runs + self.bytes as u64 <= limit
-    }
-
-    fn of_run(self) -> Held {
-        let window = if self.has_windows { self.window_bytes as u64 } else { 0 };
-        let for_windows = (window as f64 * WINDOWS_PER_RUN) as u64;
-        Held { of_runs: self.bytes as u64 - window + for_windows, for_windows, of_windows: 0 }
-    }
-
-    fn reserve_within(self, limit: u64) -> Reservation {
-        let waited = RELEASED.wait_while(reserved(), |held| !self.fits(*held, limit));
-        waited.unwrap_or_else(PoisonError::into_inner).reserve(self.of_run())
-    }
-
-    /// Sets the memory of one window of this run aside, if the process has that much now. It always has room for one.
-    pub fn try_reserve_window(self) -> Option<Reservation> {
-        self.try_reserve_window_within(limit().unwrap_or(*MEMORY_LIMIT))
-    }
-
-    fn try_reserve_window_within(self, limit: u64) -> Option<Reservation> {
-        let (mut held, of_windows) = (reserved(), self.window_bytes as u64);
-        (held.of_windows == 0 || held.in_use() + of_windows <= limit)
-            .then(|| held.reserve(Held { of_windows, ..Held::NOTHING }))
-    }
-
-    /// Returns the bytes that this process may use, and that none of its runs has reserved.
-    pub fn available() -> u64 {
-        let held = *reserved();
-        limit().unwrap_or(*MEMORY_LIMIT).saturating_sub(held.in_use().max(held.of_runs))
-    }
-
     /// Returns how many of the machine's cores each window of a sampled run must take, so that no more run at
     /// once than fit into the memory that is not reserved.
     pub fn cores_per_window(self) -> usize {
@@ -253,59 +155,4 @@ fn built_ports(experiment: &Experiment, census: &Census) -> f64 {
     built(hosts, 2.0 * census.queue_pairs)
         + built(leaves, 2.0 * paths)
         + built(upper, above_leaves.min(UPPER_SWITCHES_PER_PATH * paths))
-}
-
-fn reserved() -> MutexGuard<'static, Held> {
-    RESERVED.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-impl Drop for Reservation {
-    fn drop(&mut self) {
-        let mut held = reserved();
-        held.of_runs -= self.0.of_runs;
-        held.for_windows -= self.0.for_windows;
-        held.of_windows -= self.0.of_windows;
-        RELEASED.notify_all();
-    }
-}
-
-fn limit() -> Result<u64, String> {
-    let Some(text) = std::env::var_os(LIMIT_VARIABLE).filter(|it| !it.is_empty()) else {
-        return Ok(*MEMORY_LIMIT);
-    };
-    let size = text.to_string_lossy().parse::<Bytes>();
-    size.map(|it| it.0).map_err(|error| format!("{LIMIT_VARIABLE}: {error}"))
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::atomic::{AtomicU32, Ordering};
-
-    use super::*;
-
-    #[test]
-    fn runs_that_do_not_fit_together_take_turns_and_windows_share_what_runs_leave() {
-        let needs =
-            MemoryNeeds { bytes: 40.0, window_bytes: 20.0, node_bytes: 0.0, has_windows: true };
-        let runs = [(); 3].map(|()| needs.reserve_within(100));
-        let windows = |limit| [(); 6].map(|()| needs.try_reserve_window_within(limit));
-        assert_eq!([100, 60].map(|it| windows(it).into_iter().flatten().count()), [2, 1]);
-        drop(runs);
-
-        let needs = MemoryNeeds { has_windows: false, ..needs };
-        let running = AtomicU32::new(0);
-        let run = || {
-            for _ in 0..200 {
-                let _memory = needs.reserve_within(100);
-                assert!(running.fetch_add(1, Ordering::SeqCst) < 2);
-                std::thread::yield_now();
-                running.fetch_sub(1, Ordering::SeqCst);
-            }
-        };
-        std::thread::scope(|scope| {
-            for _ in 0..6 {
-                scope.spawn(run);
-            }
-        });
-    }
 }

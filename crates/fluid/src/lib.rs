@@ -61,6 +61,7 @@ mod tally;
 mod totals;
 
 pub use observations::{Lateness, Observations};
+pub use resolution::Resolution;
 pub use run::{Fluid, State};
 pub use signals::Signals;
 pub use snapshot::Snapshot;

@@ -3,7 +3,7 @@
 use fabric_model::fault::FaultKind;
 use fabric_model::settings::{CollectiveSchedule, FluidSteps};
 use fabric_model::units::{Duration, Rate};
-use fabric_model::workload::LoadKind;
+use fabric_model::workload::{LoadKind, Plan};
 use fabric_model::{Experiment, Fabric};
 
 use crate::clock::{Picos, SLOT};
@@ -24,8 +24,10 @@ const MIN_BYTES_FOR_SHORTCUTS: f64 = 100e9;
 /// Bytes are whole numbers, so a link must send this many in a step for its rate to be right to 1%.
 pub(crate) const MIN_CAPACITY: f64 = 50.0;
 
+/// How finely one run is simulated.
 #[derive(Clone, Copy)]
-pub(crate) struct Resolution {
+pub struct Resolution {
+    /// The picoseconds of a step.
     pub step: Picos,
     /// Whether QPs take turns, and lanes plan rounds.
     pub has_shortcuts: bool,
@@ -59,6 +61,11 @@ impl Resolution {
         let [.., shortest] = SHORT_STEPS;
         let step = SHORT_STEPS.into_iter().find(|&step| step <= longest).unwrap_or(shortest);
         Self { step, has_shortcuts, has_incasts }
+    }
+
+    /// Returns whether this `plan` is an all-to-all that sends each peer one joined unit.
+    pub fn joins(self, plan: &Plan, fabric: &Fabric) -> bool {
+        self.has_shortcuts && plan.can_join_channels(fabric.base_rtt)
     }
 }
 

@@ -10,7 +10,7 @@ use fabric_model::ids::{NodeId, PortId, QpId, TagId};
 use fabric_model::invalid::Invalid;
 use fabric_model::record::{Ending, Event, Record, Waiting};
 use fabric_model::units::{Bytes, Duration, Time};
-use fabric_model::workload::{Plan, Workload};
+use fabric_model::workload::Workload;
 use fabric_model::{Experiment, ProgressCounters, WorkloadRunner};
 use serde::{Deserialize, Serialize};
 
@@ -123,11 +123,6 @@ impl<'a> Fluid<'a> {
     /// Returns whether any step has had enough work to be run on several threads.
     pub fn has_used_threads(&self) -> bool {
         self.pool.has_started_threads()
-    }
-
-    /// Returns whether this `plan` is an all-to-all that sends each peer one joined unit.
-    pub fn joins(&self, plan: &Plan) -> bool {
-        self.net.has_shortcuts && plan.can_join_channels(self.net.fabric.base_rtt)
     }
 
     /// Returns the length of a step.

@@ -1,63 +1,55 @@
-//! How much of a fluid or a sampled run's time is behind it. `journal/1241-the-time-left.md` has the traces.
+//! How much of a fluid or a sampled run's time is behind it. Journals 1241 and 1343 have the traces.
 //!
 //! Effort is counted in what the fluid model takes for one transmission of a data packet. No result depends on it.
 
-use fabric_fluid::Fluid;
+use fabric_fluid::Resolution;
 use fabric_model::record::{Ending, Event, Record};
-use fabric_model::settings::Engine;
+use fabric_model::units::Duration;
 use fabric_model::workload::{LoadKind, Operation, Plan};
 use fabric_model::{Census, Experiment, ProgressCounters};
 
 use crate::budget::Budget;
+use crate::cost::seconds_of_window;
 
 /// The model steps every QP that has data, and a rank of an all-to-all has data for all its peers at once. So each
 /// packet of an all-to-all takes this much more for each peer.
 const EFFORT_OF_PEER: f64 = 0.6;
 
 /// An all-to-all whose units are joined takes as much as one with so many peers; see journal/1200.
-const PEERS_WHEN_JOINED: usize = 4;
+const PEERS_WHEN_JOINED: usize = 8;
 
-/// One rank's part in one collective takes this much, even if it never leaves a scale-up domain.
-const EFFORT_OF_CALL: f64 = 2500.0;
+/// The model's work follows its steps and not its packets. One core takes this long for each link of a route in one step,
+/// on routes of so many links. Longer routes meet more queues, and take more in proportion.
+const SECONDS_OF_LINK_STEP: f64 = 350e-9;
+const USUAL_LINKS: f64 = 3.0;
+
+/// A scheme that reads telemetry makes all that take this many times as long.
+const TIMES_WITH_TELEMETRY: f64 = 1.3;
+
+/// One rank's part in one collective takes as much as so many steps of a link, even if it never leaves a scale-up domain.
+const LINK_STEPS_OF_CALL: f64 = 15.0;
+
+/// The same for each slice inside a domain, and for each message that belongs to no collective.
+const LINK_STEPS_OF_SLICE: f64 = 0.8;
+const LINK_STEPS_OF_MESSAGE: f64 = 15.0;
 
 /// Each packet's worth of [`ProgressCounters::work`] takes this much, which is all that a load inside domains may have.
 const EFFORT_OF_WORK: f64 = 0.1;
 
-/// Each unit of a [window's work](Budget::work_of_window) takes this much, with its replay and its warm-up.
-const EFFORT_OF_WINDOW_WORK: f64 = 35.0;
-
 /// The pass gains from a second core at four times this many QPs, and from more by the square root.
 const QUEUE_PAIRS_FOR_ONE_CORE: f64 = 2500.0;
 
-/// The windows for unsure requirements are this share of all, if the run has that second round.
-const SHARE_OF_SECOND_ROUND: f64 = 0.3;
+/// The windows for unsure requirements take this share of all on average, since many runs have no such second round.
+const SHARE_OF_SECOND_ROUND: f64 = 0.15;
 
 /// A run that cannot look back has its windows during the pass. By default, the last ones take this share of its time after that.
 const SHARE_OF_LAST_WINDOWS: f64 = 0.05;
-
-/// One core takes about so many seconds for a unit of effort.
-const SECONDS_OF_EFFORT: f64 = 6e-9;
-
-/// Returns the seconds that one core takes for a window of so much [work](Budget::work_of_window).
-pub(crate) fn seconds_of_window(work: f64) -> f64 {
-    work * EFFORT_OF_WINDOW_WORK * SECONDS_OF_EFFORT
-}
-
-/// Returns about how many seconds one core takes for a run of `experiment`, which has this `census`.
-pub fn expected_seconds(experiment: &Experiment, census: &Census) -> f64 {
-    let data = census.link_transmissions - census.ack_transmissions;
-    let is_fluid = experiment.fabric.settings.engine == Engine::Fluid;
-    if !is_fluid && Budget::of(experiment).is_none() {
-        return data * 65e-9 + census.ack_transmissions * 110e-9;
-    }
-    data * SECONDS_OF_EFFORT * if experiment.fabric.needs.telemetry { 2.0 } else { 1.0 }
-}
 
 /// The effort of a fluid pass.
 pub(crate) struct PassEffort {
     /// That of the whole pass.
     total: f64,
-    /// The parts of that for the network's traffic, and for ranks' calls.
+    /// The parts of that for the network's traffic, and for ranks' calls with their slices inside domains.
     of_network: f64,
     of_calls: f64,
     /// The most that the peers of any all-to-all add to one transmission.
@@ -70,57 +62,52 @@ pub(crate) struct PassEffort {
     work: f64,
     per_byte_of_work: f64,
     useful_cores: f64,
+    /// What one core takes for the whole pass.
+    seconds: f64,
 }
 
 impl PassEffort {
-    pub fn of(experiment: &Experiment, fluid: &Fluid<'_>) -> Self {
-        let (census, packet) =
-            (Census::of(experiment), experiment.fabric.settings.packet.payload.as_f64());
+    /// The `census` is that of the whole `experiment`.
+    pub fn of(experiment: &Experiment, census: &Census) -> Self {
+        let (fabric, resolution) = (&experiment.fabric, Resolution::of(experiment));
+        let (packet, step) =
+            (fabric.settings.packet.payload.as_f64(), Duration::from_picos(resolution.step));
+        let in_step = fabric.topology.cables().map(|it| it.rate.bytes_in(step));
+        let of_link_step = in_step.fold(1.0, f64::max) / packet;
         // The effort and the payload of each tag.
         let mut by_tag = vec![(0.0, 0.0); experiment.tags.len()];
-        let (mut of_calls, mut most_peers) = (0.0, 0);
-        let mut add = |tag: u32, plan: &Plan, ranks: usize, times: f64| {
+        let (mut of_calls, mut most_peers, mut messages) = (0.0, 0, census.messages);
+        let add = |tag: u32, plan: &Plan, ranks: usize, times: f64| {
             let peers = if plan.call().operation == Operation::AllToAll { ranks - 1 } else { 0 };
-            let peers = if fluid.joins(plan) { peers.min(PEERS_WHEN_JOINED) } else { peers };
-            let of_peers = plan.volume().network_bytes / packet * peers as f64 * EFFORT_OF_PEER;
+            let peers =
+                if resolution.joins(plan, fabric) { peers.min(PEERS_WHEN_JOINED) } else { peers };
+            let volume = plan.volume();
+            let of_peers = volume.network_bytes / packet * peers as f64 * EFFORT_OF_PEER;
             let (effort, payload) = &mut by_tag[tag as usize];
-            *effort += times * (of_peers + ranks as f64 * EFFORT_OF_CALL);
-            of_calls += times * ranks as f64 * EFFORT_OF_CALL;
+            let in_domains = (volume.messages - volume.network_messages) * LINK_STEPS_OF_SLICE;
+            let of_call = (ranks as f64 * LINK_STEPS_OF_CALL + in_domains) * of_link_step;
+            *effort += times * (of_peers + of_call);
+            of_calls += times * of_call;
+            messages -= times * volume.messages;
             most_peers = peers.max(most_peers);
             *payload += times * plan.payload();
         };
-        for load in &experiment.fabric.loads {
-            match &load.kind {
-                LoadKind::Collective(job) => {
-                    let times = f64::from(job.iterations()) / job.plans().len() as f64;
-                    job.plans()
-                        .iter()
-                        .for_each(|plan| add(load.tag.0, plan, load.hosts.len(), times));
-                }
-                LoadKind::Job(job) => {
-                    for call in job.planned_calls() {
-                        let times = f64::from(call.count) * f64::from(job.iterations);
-                        add(
-                            job.tag(load, call.traffic).0,
-                            call.plan,
-                            call.communicator.ranks(),
-                            times,
-                        );
-                    }
-                }
-                LoadKind::Reads(_) | LoadKind::Writes(_) | LoadKind::Background(_) => {}
-            }
-        }
+        for_each_plan(experiment, add);
         let per_byte_of_work = EFFORT_OF_WORK / packet;
         let of_network =
             census.link_transmissions - census.ack_transmissions + census.work * per_byte_of_work;
         let links =
             (census.link_transmissions - census.ack_transmissions) / census.packets.max(1.0);
+        let total = (of_network + by_tag.iter().map(|it| it.0).sum::<f64>()).max(1.0);
+        let link_steps = total / of_link_step * (links / USUAL_LINKS).max(1.0)
+            + messages.max(0.0) * LINK_STEPS_OF_MESSAGE;
+        let times = if fabric.needs.telemetry { TIMES_WITH_TELEMETRY } else { 1.0 };
         Self {
+            seconds: link_steps * SECONDS_OF_LINK_STEP * times,
             of_network,
             of_calls,
             most_of_peers: most_peers as f64 * EFFORT_OF_PEER / links.max(1.0),
-            total: (of_network + by_tag.iter().map(|it| it.0).sum::<f64>()).max(1.0),
+            total,
             per_byte: by_tag.iter().map(|&(effort, payload)| effort / payload.max(1.0)).collect(),
             of_collectives: 0.0,
             work: census.work.max(1.0),
@@ -131,7 +118,7 @@ impl PassEffort {
 
     /// Returns about how many seconds one core takes for the pass.
     pub fn seconds(&self) -> f64 {
-        self.total * SECONDS_OF_EFFORT
+        self.seconds
     }
 
     pub fn add_records(&mut self, records: &[Record]) {
@@ -162,18 +149,39 @@ impl PassEffort {
             let windows = SHARE_OF_LAST_WINDOWS * (budget.asked / budget.default).max(1.0);
             return [1.0 - windows / (1.0 - SHARE_OF_LAST_WINDOWS + windows), 1.0];
         }
-        let pass = self.total / self.useful_cores.min(cores as f64);
+        let pass = self.seconds / self.useful_cores.min(cores as f64);
         let first_round =
-            budget.work_of_window(budget.asked * budget.transmissions) * EFFORT_OF_WINDOW_WORK;
+            seconds_of_window(budget.work_of_window(budget.asked * budget.transmissions));
         let windows = first_round / (1.0 - SHARE_OF_SECOND_ROUND) / cores as f64;
         let pass = pass / (pass + windows);
         [pass, 1.0 - SHARE_OF_SECOND_ROUND * (1.0 - pass)]
     }
 }
 
+/// Calls `visit` with the tag of each plan of a collective, the plan, its number of ranks, and how often it is run.
+fn for_each_plan(experiment: &Experiment, mut visit: impl FnMut(u32, &Plan, usize, f64)) {
+    for load in &experiment.fabric.loads {
+        match &load.kind {
+            LoadKind::Collective(job) => {
+                let times = f64::from(job.iterations()) / job.plans().len() as f64;
+                job.plans().iter().for_each(|it| visit(load.tag.0, it, load.hosts.len(), times));
+            }
+            LoadKind::Job(job) => {
+                for call in job.planned_calls() {
+                    let times = f64::from(call.count) * f64::from(job.iterations);
+                    let (tag, ranks) = (job.tag(load, call.traffic), call.communicator.ranks());
+                    visit(tag.0, call.plan, ranks, times);
+                }
+            }
+            LoadKind::Reads(_) | LoadKind::Writes(_) | LoadKind::Background(_) => {}
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use fabric_model::units::{Duration, Time};
+    use fabric_fluid::Fluid;
+    use fabric_model::units::Time;
     use fabric_scenario::{Request, Scenario};
 
     use super::*;
@@ -190,7 +198,7 @@ mod tests {
         };
         let experiment = Scenario::load(&request).unwrap().build("dcqcn", 1).unwrap();
         let mut fluid = Fluid::new(&experiment).unwrap();
-        let mut effort = PassEffort::of(&experiment, &fluid);
+        let mut effort = PassEffort::of(&experiment, &Census::of(&experiment));
         let [after_ring, at_end] = [40, 1000].map(|millis| {
             let mut records = Vec::new();
             fluid.advance(Time::ZERO + Duration::from_millis(millis), 1, &mut records);

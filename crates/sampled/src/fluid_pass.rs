@@ -7,7 +7,7 @@ use fabric_fluid::{Fluid, State};
 use fabric_measure::{Loads, Metric, Requirement};
 use fabric_model::record::{Event, Record};
 use fabric_model::units::{Duration, Time};
-use fabric_model::{Experiment, ProgressCounters};
+use fabric_model::{Census, Experiment, ProgressCounters};
 use fabric_records::{LoadKind, Summary};
 
 use crate::Error;
@@ -143,7 +143,7 @@ impl<'scope, 'a> FluidPass<'scope, 'a> {
             loads,
             waits: Waits::of(experiment),
             exposure: ExposureMeter::of(experiment),
-            effort: PassEffort::of(experiment, &fluid),
+            effort: PassEffort::of(experiment, &Census::of(experiment)),
             fluid: Some(fluid),
             usage: None,
             notes,

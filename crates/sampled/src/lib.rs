@@ -23,6 +23,7 @@ mod budget;
 mod candidates;
 mod choice;
 mod combine;
+mod cost;
 mod early;
 mod effort;
 mod error;
@@ -45,8 +46,8 @@ mod triggers;
 mod waits;
 mod window;
 
-pub use effort::expected_seconds;
+pub use cost::Cost;
 pub use error::Error;
-pub use run::{Simulation, check_engine, run, run_as_large, share_in_windows, useful_threads};
+pub use run::{Simulation, check_engine, run, run_as_large, useful_threads};
 pub use sample::Sample;
 pub use task::{WindowExecutor, WindowTask};

@@ -75,11 +75,6 @@ fn share_of(placement: &Placement) -> Result<CoreShare, Error> {
     }
 }
 
-/// Returns the share of the traffic of `experiment` that its windows are to have, if it has windows.
-pub fn share_in_windows(experiment: &Experiment) -> Option<f64> {
-    Budget::of(experiment).map(|it| it.asked)
-}
-
 /// Returns the most threads that are likely to make a run of `experiment` faster.
 pub fn useful_threads(experiment: &Experiment) -> usize {
     match Budget::of(experiment) {

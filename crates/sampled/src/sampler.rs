@@ -6,12 +6,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
-use fabric_engine::{Checkpoints, CoreShare, MemoryNeeds, Reservation, RunControl};
+use fabric_engine::{Checkpoints, CoreShare, MemoryNeeds, Reservation, RunControl, WindowMemory};
 use fabric_model::Experiment;
 use fabric_model::units::Time;
 
 use crate::Error;
-use crate::effort::seconds_of_window;
+use crate::cost::seconds_of_window;
 use crate::sample::{Sample, Window};
 use crate::task::{WindowExecutor, WindowTask};
 
@@ -40,6 +40,8 @@ pub(crate) struct Sampler<'scope, 'env> {
     /// The cores of the run's own thread, and the most that it can use.
     pub cores: CoreShare,
     useful_cores: usize,
+    /// It is `None` if an executor runs the windows.
+    memory: Option<WindowMemory>,
     /// The most cores that the pass and the windows have had together.
     pub most_cores: usize,
     /// The seconds of work that the run's own thread has left, while it waits for windows.
@@ -80,6 +82,7 @@ impl<'scope, 'env> Sampler<'scope, 'env> {
             means,
             cores,
             useful_cores,
+            memory: means.memory.filter(|_| means.executor.is_none()).map(MemoryNeeds::of_windows),
             most_cores,
             held_up: 0.0,
             told_behind: 0.0,
@@ -115,16 +118,19 @@ impl<'scope, 'env> Sampler<'scope, 'env> {
         let (mut begun, pool) = (Vec::new(), self.cores.pool());
         // The largest goes first. All have their shares before any begins, so that the first does not take every core.
         while let Some(task) = self.waiting.last().filter(|_| self.failure.is_none()) {
-            let means = match (self.means.executor, self.means.memory) {
-                (None, Some(needs)) => {
-                    let Some(memory) = needs.try_reserve_window() else { break };
+            let means = match &mut self.memory {
+                Some(memory) => {
+                    let Some(memory) = memory.try_reserve() else { break };
                     let Some(cores) = pool.try_share(self.useful_cores) else { break };
                     cores.expect(seconds_of_window(task.cost));
                     Some((cores, memory))
                 }
-                _ => None,
+                None => None,
             };
             begun.extend(self.waiting.pop().map(|task| (task, means)));
+        }
+        if let Some(memory) = self.memory.as_mut().filter(|_| self.waiting.is_empty()) {
+            memory.stop_waiting();
         }
         let has_changed = !begun.is_empty();
         begun.into_iter().for_each(|(task, means)| self.start(task, means));

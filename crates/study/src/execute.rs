@@ -119,7 +119,7 @@ impl<'a> PreparedRun<'a> {
 
     /// Returns about how many seconds the run takes on one core.
     pub(crate) fn expected_seconds(&self) -> f64 {
-        fabric_sampled::expected_seconds(&self.experiment, &self.census)
+        fabric_sampled::Cost::of(&self.experiment, &self.census).seconds()
     }
 
     /// Sets the run's memory aside, and returns whether the other runs leave enough for that.

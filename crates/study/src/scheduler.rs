@@ -20,6 +20,7 @@ use std::time::{Duration, Instant};
 use fabric_engine::{CoreShare, Placement, RunControl};
 use fabric_model::Census;
 use fabric_records::{Run, SoFar, run_dir};
+use fabric_sampled::Cost;
 use fabric_scenario::Scenario;
 use itertools::Itertools;
 use rayon::prelude::*;
@@ -317,7 +318,7 @@ impl Task for PlannedRun {
         let weigh = |(label, run): (_, &Self)| {
             let experiment = run.scenario.build(&run.label, run.seed).ok()?;
             let census = Census::until_stopped(&experiment);
-            Some((label, f64::EPSILON + fabric_sampled::expected_seconds(&experiment, &census)))
+            Some((label, f64::EPSILON + Cost::of(&experiment, &census).seconds()))
         };
         let weights: BTreeMap<_, _> =
             of_labels.into_par_iter().map(weigh).collect::<Option<_>>()?;

@@ -5,10 +5,15 @@
 
 use std::ffi::{CStr, CString};
 use std::ptr::null_mut;
+use std::time::Duration;
 
 /// Each arena keeps huge pages of its own, so there are few.
 pub const MALLOC_CONF: &CStr = c"thp:always,narenas:8";
 const ARENAS: usize = 8;
+
+/// For how many milliseconds a run keeps memory that it has freed.
+const KEEPING_MILLIS: isize = 900_000;
+const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Gives the command's allocator to the program in which it is expanded. The library's other users
 /// choose their own.
@@ -66,18 +71,48 @@ pub fn spare_address_space() {
     }
 }
 
+/// Has the allocator keep what is freed for use again, unless memory is short.
+///
+/// It would give back any small page that has been free for ten seconds, and the kernel splits a huge page for that.
+/// After some minutes most of a run would be on small pages. See `journal/1341-the-memory-of-estimates.md`.
+pub fn keep_huge_pages_whole() {
+    let watch = || {
+        for arena in (0..ARENAS).cycle() {
+            std::thread::sleep(LOOK_INTERVAL);
+            if fabric_engine::is_memory_short() {
+                purge(arena);
+            }
+        }
+    };
+    if std::thread::Builder::new().spawn(watch).is_ok() {
+        // The first is for the arenas that no thread has used yet.
+        let of_each = (0..ARENAS).map(|arena| format!("arena.{arena}"));
+        for name in ["arenas".to_owned()].into_iter().chain(of_each) {
+            control(&format!("{name}.dirty_decay_ms"), Some(KEEPING_MILLIS));
+        }
+    }
+}
+
+fn purge(arena: usize) {
+    control(&format!("arena.{arena}.purge"), None);
+}
+
+/// Gives jemalloc the order of this `name`, or gives that setting a new `value`.
+fn control(name: &str, mut value: Option<isize>) {
+    let name = CString::new(name).expect("it holds no NUL");
+    let (new, size) =
+        value.as_mut().map_or((null_mut(), 0), |it| (&raw mut *it, size_of::<isize>()));
+    #[expect(unsafe_code, reason = "no crate has a safe way to give these orders")]
+    // SAFETY: the name is a C string, and jemalloc reads at most `size` bytes of the value. It writes nothing.
+    unsafe {
+        tikv_jemalloc_sys::mallctl(name.as_ptr(), null_mut(), null_mut(), new.cast(), size);
+    }
+}
+
 /// Starts giving the system back all that has been freed.
 ///
 /// What a simulation frees is in pieces too small for a report's tables. Without this the report
 /// would take its memory on top.
 pub fn release_freed() {
-    let purge = |arena| {
-        let order = CString::new(format!("arena.{arena}.purge")).expect("it holds no NUL");
-        #[expect(unsafe_code, reason = "no crate has a safe way to give this order")]
-        // SAFETY: the name is a C string, and this order neither reads nor writes a value.
-        unsafe {
-            tikv_jemalloc_sys::mallctl(order.as_ptr(), null_mut(), null_mut(), null_mut(), 0);
-        }
-    };
     (0..ARENAS).for_each(|arena| rayon::spawn(move || purge(arena)));
 }

@@ -65,6 +65,9 @@ pub fn execute() -> Exit {
     if let Err(failure) = global_pool::start_for(&command) {
         return failure.print();
     }
+    if matches!(command, Command::Run(_)) {
+        memory::keep_huge_pages_whole();
+    }
     let outcome = match command {
         Command::Init(args) => init::init(&args),
         Command::Describe(args) => describe::describe(&args),

@@ -9,7 +9,7 @@ use fabric_fluid::{Fluid, State};
 use fabric_measure::Loads;
 use fabric_model::record::{Ending, Event, Record};
 use fabric_model::units::{Duration, Time};
-use fabric_model::{Experiment, ProgressCounters};
+use fabric_model::{Census, Experiment, ProgressCounters};
 use fabric_records::{SampledWindow, Sampling, Summary};
 use serde_bytes::Bytes;
 
@@ -150,7 +150,7 @@ impl<'scope, 'a> SpanPass<'scope, 'a> {
     ) -> Result<Self, Error> {
         let free = executor.map_or(0.0, |_| MemoryNeeds::available() as f64 * SHARE_OF_FREE_MEMORY);
         let fluid = Fluid::new(experiment)?;
-        sampler.cores.expect(PassEffort::of(experiment, &fluid).seconds());
+        sampler.cores.expect(PassEffort::of(experiment, &Census::of(experiment)).seconds());
         Ok(Self {
             experiment,
             loads,

@@ -1,33 +1,12 @@
 //! How large a run will be, how long it will take, and how much memory it will need.
-//!
-//! The costs here were fitted to runs of a release build, including their reports.
-//! `journal/293-estimates-for-three-engines.md` has their errors, and journal 1143 those of the packet engine.
 
 use fabric_engine::MemoryNeeds;
 use fabric_measure::units::{Bytes, Plain};
 use fabric_model::settings::Engine;
 use fabric_model::{Census, Experiment};
+use fabric_sampled::Cost;
 
 use crate::table::table;
-
-const SECONDS_PER_DATA_TRANSMISSION: f64 = 65e-9;
-const SECONDS_PER_ACK_TRANSMISSION: f64 = 110e-9;
-const SECONDS_PER_MESSAGE: f64 = 3.5e-6;
-const SECONDS_PER_QUEUE_PAIR: f64 = 10e-6;
-const SECONDS_PER_PORT: f64 = 4e-6;
-
-/// What the fluid model takes. Its steps follow the time for which links are busy, if paths have two links.
-/// Longer paths meet more queues, and the cost grows by the square.
-const FLUID_SECONDS_PER_BUSY_SECOND: f64 = 0.02;
-const FLUID_SECONDS_PER_MESSAGE: f64 = 0.4e-6;
-const FLUID_SECONDS_PER_QUEUE_PAIR: f64 = 90e-6;
-const FLUID_SECONDS_PER_PORT: f64 = 3e-6;
-
-/// With their warm-ups, and the fluid model's run over each, windows take this many times as long as their packets.
-const WINDOW_FACTOR: f64 = 1.5;
-
-/// Either model's state outgrows the caches at about this many QPs, and the work then takes twice as long.
-const QUEUE_PAIRS_IN_CACHE: f64 = 1e6;
 
 /// The benchmark ran 11 times faster on 32 cores than on one, which is 32 to this power.
 const SPEEDUP_EXPONENT: f64 = 0.7;
@@ -56,34 +35,15 @@ impl Estimate {
     pub fn of(experiment: &Experiment) -> Self {
         let census = Census::until_stopped(experiment);
         let (settings, topology) = (&experiment.fabric.settings, &experiment.fabric.topology);
-        let ports = topology.nodes().map(|node| topology.ports(node).len()).sum::<usize>() as f64;
-        let data_transmissions = census.link_transmissions - census.ack_transmissions;
-        let packets = data_transmissions * SECONDS_PER_DATA_TRANSMISSION
-            + census.ack_transmissions * SECONDS_PER_ACK_TRANSMISSION
-            + (census.messages + census.clear_to_sends) * SECONDS_PER_MESSAGE
-            + census.queue_pairs * SECONDS_PER_QUEUE_PAIR
-            + ports * SECONDS_PER_PORT;
-        let bits_per_second = topology.cables().map(|it| it.rate.as_bps()).fold(1.0, f64::max);
-        let links = data_transmissions / census.packets.max(1.0);
-        let bits = data_transmissions * settings.packet.payload.as_f64() * 8.0;
-        let fluid = bits / bits_per_second * (links / 2.0).powi(2) * FLUID_SECONDS_PER_BUSY_SECOND
-            + census.messages * FLUID_SECONDS_PER_MESSAGE
-            + census.queue_pairs * FLUID_SECONDS_PER_QUEUE_PAIR
-            + ports * FLUID_SECONDS_PER_PORT;
-        let (engine, packets, fluid) = match fabric_sampled::share_in_windows(experiment) {
-            Some(share) => (Engine::Sampled, packets * share * WINDOW_FACTOR, fluid),
-            None if settings.engine == Engine::Fluid => (Engine::Fluid, 0.0, fluid),
-            None => (Engine::Packet, packets, 0.0),
-        };
-        let slowdown = 1.0 + (census.queue_pairs / QUEUE_PAIRS_IN_CACHE).min(1.0);
+        let Cost { engine, of_packets, of_pass } = Cost::of(experiment, &census);
         // A host without a QP sends nothing, so it gives a core no work.
         let senders = (topology.hosts().count() as f64).min(census.queue_pairs);
         let parts = [
-            (packets, senders / SENDERS_PER_CORE),
-            (fluid, (census.queue_pairs / QUEUE_PAIRS_FOR_ONE_CORE).sqrt()),
+            (of_packets, senders / SENDERS_PER_CORE),
+            (of_pass, (census.queue_pairs / QUEUE_PAIRS_FOR_ONE_CORE).sqrt()),
         ];
         let parts = parts.map(|(seconds, cores)| Work {
-            seconds_on_one_core: seconds * slowdown,
+            seconds_on_one_core: seconds,
             useful_cores: cores.max(1.0),
         });
         let windows = if engine == Engine::Sampled { USUAL_WINDOWS_AT_ONCE } else { 1.0 };
