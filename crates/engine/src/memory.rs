@@ -22,7 +22,7 @@ const BYTES_PER_BUILT_PORT: f64 = 4e3;
 /// What a QP takes with packets, with the recorder's share and a checkpoint. The report takes as much later.
 const BYTES_PER_QUEUE_PAIR: f64 = 1.5e3;
 /// The same in the fluid model, with its route for clear-to-sends, and for a QP that sleeps there.
-const BYTES_PER_FLUID_QUEUE_PAIR: f64 = 2.8e3;
+const BYTES_PER_FLUID_QUEUE_PAIR: f64 = 2.4e3;
 const BYTES_PER_SLEEPING_QUEUE_PAIR: f64 = 0.6e3;
 /// The part of the fluid model's memory that a window takes while it runs that model again, without a recorder.
 const SHARE_FOR_REPLAY: f64 = 0.9;
