@@ -2,7 +2,7 @@
 
 ## The problem
 
-[Journal 1260](1260-where-the-time-goes.md) found that the twelve sampled runs of `hall-16k` take 1,727 s on 32 cores, and that their work alone would take 850 s. A run could only gain cores. It divided its own between its pass and its windows by fixed rules, and kept them while one window ran.
+[Journal 1260](1260-where-the-time-of-the-main-job-goes.md) found that the twelve sampled runs of `hall-16k` take 1,727 s on 32 cores, and that their work alone would take 850 s. A run could only gain cores. It divided its own between its pass and its windows by fixed rules, and kept them while one window ran.
 Does one pool for all passes and windows close that gap, and do all twelve runs fit into 62 GB? That needs 32 cores which do nothing else for 20 minutes, so it is asked of a borrowed machine. [Journal 1344](1344-where-the-time-goes-now.md) has the last answer.
 
 ## The design

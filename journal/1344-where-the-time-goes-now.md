@@ -2,7 +2,7 @@
 
 ## The question
 
-Do the twelve sampled runs of `hall-16k` and their verdict now take under 20 minutes on 32 cores, and where does the time go? The method and the machine are those of [journal 1260](1260-where-the-time-goes.md).
+Do the twelve sampled runs of `hall-16k` and their verdict now take under 20 minutes on 32 cores, and where does the time go? The method and the machine are those of [journal 1260](1260-where-the-time-of-the-main-job-goes.md).
 
 ## A run that did not end
 

@@ -221,6 +221,10 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1260 [Where the time of the main job goes](1260-where-the-time-of-the-main-job-goes.md)
 - 1261 [Every packet of `hall-16k`](1261-every-packet-of-the-hall.md)
 - 1340 [One pool of cores](1340-one-pool-of-cores.md)
+- 1341 [The memory of fluid and sampled runs](1341-the-memory-of-estimates.md)
+- 1342 [The cache misses of the fluid pass](1342-the-cache-misses-of-the-pass.md)
+- 1343 [Costs, and the time left of estimates](1343-costs-and-the-time-left.md)
+- 1344 [Where the time of the main job goes, with one pool of cores](1344-where-the-time-goes-now.md)
 
 ## Metrics, verdicts, causes and pages
 
