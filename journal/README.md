@@ -164,6 +164,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1290 [The slices take just over half their time, and whole commands gain up to a quarter](1290-the-new-core-against-its-goals.md)
 - 1320 [Mail in one batch](1320-mail-in-one-batch.md)
 - 1321 [Tiers side by side, and partitions by rail](1321-tiers-side-by-side.md)
+- 1322 [What the tuner mistook, and other waste around the steps](1322-what-the-tuner-mistook.md)
 
 ## The fluid and sampled engines
 
