@@ -165,6 +165,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1320 [Mail in one batch](1320-mail-in-one-batch.md)
 - 1321 [Tiers side by side, and partitions by rail](1321-tiers-side-by-side.md)
 - 1322 [What the tuner mistook, and other waste around the steps](1322-what-the-tuner-mistook.md)
+- 1323 [What is left between the threads and their goals](1323-what-is-left-between-threads-and-their-goals.md)
 
 ## The fluid and sampled engines
 
