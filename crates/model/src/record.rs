@@ -382,7 +382,8 @@ pub struct PortTotals {
     pub marked_packets: u64,
     /// The number of data packets that were cut to their headers at the port's queues.
     pub trimmed_packets: u64,
-    /// The number of XOFF frames that the port sent. XON frames are not counted.
+    /// The number of XOFF frames that the port sent. XON frames are not counted. Under CBFC, each of the port's own
+    /// waits for credit counts as one.
     pub pause_frames_sent: u64,
     /// How long the port was paused by its peer, summed over priorities.
     pub paused: Duration,

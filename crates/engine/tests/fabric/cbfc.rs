@@ -77,6 +77,15 @@ fn an_incast_fills_only_its_credits_and_keeps_the_receivers_link_busy() {
     assert_eq!(frames.sum::<u64>(), 0);
 }
 
+/// With a few senders, some credits of each are always on the link, so the switch never holds them all.
+#[test]
+fn every_wait_for_credit_counts_as_a_pause_frame() {
+    let results = with_cbfc(Setup::incast(2, 2_000_000)).set("cbfc.credits", 2000).deliver();
+    let pauses = results.rows::<PauseRow>().len() as u64;
+    assert!(pauses > 100);
+    assert_eq!(results.summary().pause.frames, pauses);
+}
+
 #[test]
 fn a_flow_that_shares_a_link_with_an_incast_is_still_its_victim() {
     let hosts = (0..8).map(|host| format!("{host} {} 100Gbps 1us", 8 + u32::from(host >= 2)));

@@ -344,7 +344,6 @@ impl Port {
         for priority in frame.pause.iter().filter(|&it| self.xoff_sent_at(it).is_some()) {
             begun.remove(priority);
         }
-        self.cold.pfc.pause_frames_sent += u64::from(!begun.is_empty());
         self.note_pfc_sent(frame, timers, cx);
         for priority in begun.iter() {
             self.answer_request_later(priority, timers, cx);

@@ -275,6 +275,8 @@ impl Port {
         let is_waiting = self.accepts(priority) && !may_send.contains(priority);
         if is_waiting && self.paused_since(priority).is_none() {
             self.cold.pfc.pauses[priority].paused_since = Some(cx.now);
+            // The peer cannot count these. It still has room while the last credits are on the link.
+            self.cold.pfc.pause_frames_sent += u64::from(self.has_cbfc_for(priority));
             self.note_pause_begin(priority, cx);
             self.arm_pause_check(priority, timers, cx);
         }
