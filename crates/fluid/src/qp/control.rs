@@ -41,7 +41,7 @@ pub(crate) struct Control {
     /// The bytes that have been sent and are not known to have arrived or to be lost. They are counted
     /// only if the scheme `reads_acks`.
     pub in_flight: u64,
-    /// When the answer to an RTT probe arrives, and the round trip that it shows.
+    /// When the next answer to an RTT probe arrives, and the round trip that it shows.
     rtt_answer: (Picos, Picos),
 
     pub reads_acks: bool,
@@ -65,6 +65,8 @@ pub(crate) struct Control {
     /// The bytes that have been sent, and are too few for another call of a plug-in's `on_sent`.
     unreported: u64,
     pub state: AnyState,
+    /// The answers that follow `rtt_answer`. They are rare, so they stay out of the first cache lines.
+    later_rtt_answers: Vec<(Picos, Picos)>,
 }
 
 /// The ACKs for the bytes that arrived in one step.
@@ -97,6 +99,7 @@ impl Control {
             cnps: VecDeque::new(),
             next_cnp: 0,
             rtt_answer: (NEVER, 0),
+            later_rtt_answers: Vec::new(),
             acks: VecDeque::new(),
             acked: 0,
             hop_sent: 0,
@@ -186,19 +189,25 @@ impl Control {
                 self.acknowledge(acks, step.until, random, net);
             }
         }
-        if self.rtt_answer.0 <= middle {
-            self.answer_probe_by(middle, net);
+        while self.rtt_answer.0 <= middle {
+            self.answer_next_probe(middle, net);
         }
         self.tick_until(middle, net);
     }
 
-    /// Answers the RTT probe that is under way, if there is one, at the `latest` by this time. A NIC that takes
-    /// the QP over gets no answer to it, and the scheme would wait for one.
-    pub(super) fn answer_probe_by(&mut self, latest: Picos, net: &Network<'_>) {
-        let (at, rtt) = std::mem::replace(&mut self.rtt_answer, (NEVER, 0));
-        if at != NEVER {
-            self.signal(at.min(latest), CcEvent::Rtt(Duration::from_picos(rtt)), net);
+    /// Answers the RTT probes that are under way, at the `latest` by this time. A NIC that takes
+    /// the QP over gets no answer to them, and the scheme would wait for one.
+    pub(super) fn answer_probes_by(&mut self, latest: Picos, net: &Network<'_>) {
+        while self.rtt_answer.0 != NEVER {
+            self.answer_next_probe(latest, net);
         }
+    }
+
+    fn answer_next_probe(&mut self, latest: Picos, net: &Network<'_>) {
+        let later = &mut self.later_rtt_answers;
+        let next = if later.is_empty() { (NEVER, 0) } else { later.remove(0) };
+        let (at, rtt) = std::mem::replace(&mut self.rtt_answer, next);
+        self.signal(at.min(latest), CcEvent::Rtt(Duration::from_picos(rtt)), net);
     }
 
     fn acknowledge(&mut self, acks: Acks, latest: Picos, random: &mut Random, net: &Network<'_>) {
@@ -309,9 +318,13 @@ impl Control {
     /// Sends an RTT probe, if the scheme has asked for one. `rtt` returns how long its answer takes.
     #[inline]
     pub(super) fn probe_if_asked(&mut self, rtt: impl FnOnce() -> Picos) {
-        if self.state.take_rtt_request() && self.rtt_answer.0 == NEVER {
+        if self.state.take_rtt_request() {
             let rtt = rtt();
-            self.rtt_answer = (self.clock + rtt, rtt);
+            let answer = (self.clock + rtt, rtt);
+            match self.rtt_answer.0 {
+                NEVER => self.rtt_answer = answer,
+                _ => self.later_rtt_answers.push(answer),
+            }
         }
     }
 

@@ -326,7 +326,7 @@ impl Qp {
         if control.awaits_feedback() {
             control.catch_up(Step::around(now - 1, net.step), &mut self.random.clone(), net);
         }
-        control.answer_probe_by(now, net);
+        control.answer_probes_by(now, net);
         control.forget_old_telemetry(now, net);
         (control.state, control.limits, Bytes(control.acked))
     }

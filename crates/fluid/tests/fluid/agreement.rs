@@ -56,6 +56,15 @@ fn every_scheme_ends_an_incast_when_it_does_with_packets_and_builds_as_deep_a_qu
     }
 }
 
+/// The queue takes longer than `probe_timeout`, so a QP has several probes under way, and each answer cuts its rate.
+#[test]
+fn overdue_rtt_probes_end_the_pauses_of_an_incast_as_they_do_with_packets() {
+    let text = "topology = { kind = 'star', hosts = 9 }
+         reads = [{ tag = 'load', servers = '1-8', clients = '0', bytes = '16MB' }]";
+    let [fluid, packets] = assert_agree(text, "doca-rtt", &[], 0.1);
+    assert_near(fluid.paused, packets.paused, 0.2);
+}
+
 #[test]
 fn a_switch_trims_as_many_packets_of_an_incast_as_with_packets() {
     let [fluid, packets] = assert_agree(&format!("{CLOS}{INCASTS}"), "nscc", TRIMMED, 0.03);
