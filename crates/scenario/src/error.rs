@@ -141,6 +141,7 @@ impl serde::de::Error for Error {
     fn invalid_value(found: serde::de::Unexpected, expected: &dyn serde::de::Expected) -> Self {
         let expected = expected.to_string();
         let expected = match expected.as_str() {
+            "i8" => "a whole number from -128 to 127",
             "u8" => "a whole number from 0 to 255",
             "u16" => "a whole number from 0 to 65535",
             "u32" => "a whole number from 0 to 4294967295",

@@ -34,6 +34,9 @@ const HINTS: [(&[&str], &str); 13] = [
     (&["cnp_dscp", "cnp_802p_prio"], "the priority of CNPs is `nic.cnp_priority`"),
 ];
 
+const ECN_OFF_HINT: &str = "ECN is turned off for a tier or a switch, as with \
+                            `switch.leaf.ecn.enabled` or `switch.named.NAME.ecn.enabled`.";
+
 const FCT_HINT: &str = "flow completion time is limited as FCT slowdown, with `slowdown_p50` or \
                         `slowdown_p99`, or as the time that a read takes, with `read_p99`.";
 
@@ -58,6 +61,9 @@ pub(crate) fn on_unknown(kind: &str, name: &str, known: &[&str]) -> String {
 }
 
 fn for_key(name: &str, known: &[&str]) -> Option<String> {
+    if name == "enabled" && known.contains(&"kmin") {
+        return Some(ECN_OFF_HINT.to_owned());
+    }
     let aliases = AliasGroup::for_table(|key| known.contains(&key));
     let mut former = aliases.iter().flat_map(|it| it.aliases).filter(|it| it.conversion.is_none());
     if let Some(alias) = former.find(|alias| alias.name == name) {

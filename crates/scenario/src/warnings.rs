@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use fabric_model::ecn::PortEcn;
 use fabric_model::ids::NodeId;
+use fabric_model::schemes::AnyScheme;
 use fabric_model::settings::{Recovery, TimeoutAction};
 use fabric_model::topology::{Tier, Topology};
 use fabric_model::units::{Bytes, Rate};
@@ -47,6 +48,8 @@ pub(crate) fn of(fabric: &Fabric, tags: &[String], label: &str, written: &TomlNo
     warnings.extend(rounded_oversubscription(fabric, written));
     warnings.extend(stretched_bound(fabric));
     warnings.extend(min_rate_at_line_rate(fabric, label));
+    warnings.extend(path_beyond_max_rtt(fabric, label));
+    warnings.extend(never_enabled(label, written));
     warnings.extend(limit_that_omits_jobs(fabric, written));
     warnings.extend(lossy_by_default(fabric, tags, written));
     warnings.extend(inside_domains(&fabric.topology, &fabric.loads, tags));
@@ -546,4 +549,31 @@ fn min_rate_at_line_rate(fabric: &Fabric, label: &str) -> Option<Warning> {
         link.cable.rate
     );
     Some(Warning { keys: &["scheme.min_rate"], text })
+}
+
+/// Whoever gives a mechanism's settings, and does not say whether it is on, expects it to be.
+fn never_enabled(label: &str, written: &TomlNode) -> Vec<Warning> {
+    const TABLES: [&[&str]; 2] = [&["cbfc"], &["switch.fast_cnp"]];
+    let warning = |keys: &'static [&'static str]| {
+        let (table, switch) = (keys[0], format!("{}.enabled", keys[0]));
+        let text =
+            format!("under {label}, `{table}` has no effect until you set `{switch} = true`");
+        (written.get(table).is_some() && written.get(&switch).is_none())
+            .then_some(Warning { keys, text })
+    };
+    TABLES.into_iter().filter_map(warning).collect()
+}
+
+/// `doca-rtt` takes so long a round trip for congestion, even on an empty path.
+fn path_beyond_max_rtt(fabric: &Fabric, label: &str) -> Option<Warning> {
+    let AnyScheme::DocaRtt(law) = &fabric.scheme else { return None };
+    let rtt = fabric.base_rtt.min(fabric.longest_round_trip());
+    (rtt >= law.max_rtt).then(|| Warning {
+        keys: &["scheme.max_rtt"],
+        text: format!(
+            "under {label}, `max_rtt` is {}, but an unloaded round trip takes up to {rtt}, so senders on \
+             such a path fall to their lowest rate; raise `scheme.{label}.max_rtt` and `initial_min_rtt`",
+            law.max_rtt
+        ),
+    })
 }

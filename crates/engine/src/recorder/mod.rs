@@ -265,7 +265,7 @@ impl<'a> Recorder<'a> {
         }
         if end == EndReason::HostNotReleased {
             lines.push(format!(
-                "a pause bound of {} cannot be kept under this load: the watchdog that drops \
+                "a pause bound of {} cannot be kept under this load: a watchdog that drops or forwards \
                  releases no host that a healthy switch has paused, so it can promise no bound",
                 fabric.promised_bound
             ));

@@ -210,6 +210,8 @@ fn other_words_of_the_field_are_answered_with_the_key_that_was_meant() {
     for (set, words) in [
         ("switch.xon=8kB", "`switch.xon_offset`"),
         ("switch.kmin=8kB", "did you mean `switch.ecn.kmin`?"),
+        ("switch.ecn.enabled=false", "`switch.leaf.ecn.enabled`"),
+        ("cbfc.packet_overhead=200", "a whole number from -128 to 127"),
         ("nic.qps_per_pair=4", "`nic.qps`"),
         ("nic.retransmit_timout=1ms", "did you mean `rto`?"),
         ("topology.spine=4", "did you mean `spines`?"),

@@ -80,6 +80,20 @@ fn a_min_rate_that_leaves_a_sender_nothing_to_give_up() {
 }
 
 #[test]
+fn a_path_that_doca_rtt_always_takes_for_congested() {
+    let with = |set| warnings(&["schemes=['doca-rtt']", "switch.buffer=100MB", set]);
+    assert!(with("topology.delay=40us").contains("fall to their lowest rate"));
+    assert_eq!(with("topology.delay=30us"), "");
+}
+
+#[test]
+fn the_settings_of_a_mechanism_that_is_not_turned_on() {
+    assert_warns(&["cbfc.credits=100"], "until you set `cbfc.enabled = true`");
+    assert_warns(&["switch.fast_cnp.delay=3us"], "`switch.fast_cnp.enabled = true`");
+    assert_eq!(warnings(&["cbfc.credits=100", "cbfc.enabled=false"]), "");
+}
+
+#[test]
 fn a_watchdog_bound_that_slow_links_stretch() {
     assert_warns(&["topology.rate=10Mbps"], "for a `watchdog.bound` of 10ms");
 }
