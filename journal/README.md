@@ -93,6 +93,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1441 [1441: The operator's names for ports](1441-the-operators-names-for-ports.md)
 - 1442 [1442: A host that is slower than its links](1442-a-host-that-is-slower-than-its-links.md)
 - 1443 [1443: A storm of one priority, the action `forward`, and reads among all hosts](1443-a-storm-of-one-priority-and-the-action-forward.md)
+- 1470 [New hardware and odd devices, tried as a new user would](1470-new-hardware-and-odd-devices-tried-as-a-new-user-would.md)
 
 ## The packet engine, commands and run folders
 

@@ -90,6 +90,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [Under `credit` and `rccc`, a reply moved the grants of another QP](a-reply-moves-the-grants-of-another-qp.md)
 - [An outage in the middle of a move counted as two losses](an-outage-during-a-move-counts-twice.md)
 - [Incasts whose receiver and senders were both drawn from all hosts were refused](incasts-among-all-hosts-are-refused.md)
+- [Under CBFC, a fabric that was mostly paused had no pause frames](credits-pause-a-port-without-a-pause-frame.md)
 
 ## The packet engine, commands and run folders
 
@@ -295,6 +296,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A sampled run surely passed a small read beside background traffic under DCTCP](sampled-run-surely-passes-a-small-read-under-dctcp.md)
 - [An estimate priced an unlikely timeout at nothing](an-estimate-prices-an-unlikely-timeout-at-nothing.md)
 - [A sampled run surely failed a share of time paused that packets meet](sampled-run-surely-fails-a-share-of-time-paused.md)
+- [The fluid model dropped an RTT probe while another was under way](fluid-model-forgets-overdue-rtt-probes.md)
 
 ## Metrics, verdicts, causes and pages
 
