@@ -35,7 +35,7 @@ These are the link transmissions of all spans, over those of the exact run, with
 
 | | Transmissions |
 |---|--:|
-| The light halls | 1.03 to 1.53, and 1.09 for the 35 that have no timeout |
+| The light halls | 1.03 to 1.53, and 1.18 in all |
 | The heavy halls | 1.24 to 1.47 |
 | `hall-512-scattered` under DCQCN | 1.36 |
 
