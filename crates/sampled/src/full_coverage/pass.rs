@@ -34,7 +34,8 @@ const PURPOSE: &str = "full coverage";
 const BYTES_OF_STATES: usize = 1 << 30;
 const SHARE_OF_FREE_MEMORY: f64 = 0.25;
 
-/// It also waits while so many spans wait for a core. A run that has lacked memory holds no more states than this in all.
+/// It also waits while so many spans wait for a core. A run that has lacked memory takes turns: its fluid model
+/// cuts so many spans, and is then put away until they have ended.
 const FEW_SPANS: usize = 6;
 
 /// Each slot takes a barrier of all threads, and has at most so many of the [`GRAIN`].
@@ -74,6 +75,8 @@ pub(super) struct SpanPass<'scope, 'a> {
     /// It is `None` once the fluid model has ended, and has left its `usage`.
     cutter: Option<Cutter<'a>>,
     usage: Option<(Usage, Survey)>,
+    /// It is also `None` while it is put away. This and the `open` start are then all that is left of it.
+    put_away: Option<Survey>,
     exposure: Option<ExposureMeter<'a>>,
     /// The start of the span whose end the fluid model has yet to reach.
     open: Start,
@@ -160,6 +163,7 @@ impl<'scope, 'a> SpanPass<'scope, 'a> {
             control,
             cutter: Some(Cutter::new(experiment, fluid, budget)),
             usage: None,
+            put_away: None,
             exposure: ExposureMeter::of(experiment),
             open: Start::default(),
             restart: Start::default(),
@@ -199,6 +203,22 @@ impl<'scope, 'a> SpanPass<'scope, 'a> {
             true => self.end_fluid_model(cutter),
             false => self.cutter = Some(cutter),
         }
+    }
+
+    /// Frees the fluid model of a run that has lacked memory, if it is at a hand-over.
+    fn make_way_for_spans(&mut self) {
+        let Start { at, state, .. } = &self.open;
+        let may_go = self.is_short_of_memory && !state.is_empty();
+        if let Some(cutter) = self.cutter.take_if(|it| may_go && it.fluid.now() == *at) {
+            self.put_away = Some(cutter.survey);
+        }
+    }
+
+    /// Returns the fluid model in this packed `state`.
+    fn cutter_at(&self, state: &[u8], survey: Survey) -> Option<Cutter<'a>> {
+        let state = State::unpack(state, self.sampler.cores.cores())?;
+        let fluid = Fluid::from_state(self.experiment, state).ok()?;
+        Some(Cutter { survey, ..Cutter::new(self.experiment, fluid, self.budget) })
     }
 
     /// Starts the open span, unless an earlier attempt has joined it, and opens the `next`.
@@ -320,7 +340,9 @@ impl<'scope, 'a> SpanPass<'scope, 'a> {
 
 impl NetworkModel for SpanPass<'_, '_> {
     fn advance(&mut self, records: &mut Vec<Record>) -> bool {
-        self.sampler.poll();
+        if !self.is_short_of_memory || self.cutter.is_none() {
+            self.sampler.poll();
+        }
         let mut has_more = true;
         let has_diverged = |it: &Sample| it.packets.of_span == Some(Outcome::Diverged);
         if let Some(error) = self.sampler.failure.take() {
@@ -333,9 +355,12 @@ impl NetworkModel for SpanPass<'_, '_> {
             && let Some(cutter) = self.cutter.take()
         {
             self.go_ahead(cutter);
+        } else if let Some(survey) = self.put_away.take_if(|_| self.started.is_empty()) {
+            self.cutter = Some(self.cutter_at(&self.open.state, survey).expect("it packed this"));
         } else if self.started.is_empty() {
             has_more = self.stitcher.replay_jobs(&self.experiment.fabric, records);
         } else {
+            self.make_way_for_spans();
             let (done, control) = (self.share_done(), self.control);
             self.sampler.wait_for_one_with(&|| (control.on_progress)(done));
         }
@@ -365,7 +390,7 @@ impl NetworkModel for SpanPass<'_, '_> {
 
     fn save(&self) -> Vec<u8> {
         let Start { at, state, exposure } = &self.restart;
-        let survey = self.cutter.as_ref().map(|it| &it.survey);
+        let survey = self.cutter.as_ref().map(|it| &it.survey).or(self.put_away.as_ref());
         let survey = survey.or(self.usage.as_ref().map(|it| &it.1)).expect("one of them has it");
         let start = (at, Bytes::new(state), Bytes::new(exposure));
         postcard::to_stdvec(&(start, survey, &self.joined, &self.sampler.samples, &self.stitcher))
@@ -383,17 +408,15 @@ impl NetworkModel for SpanPass<'_, '_> {
             return false;
         };
         if !state.is_empty() {
-            let unpacked = State::unpack(state, self.sampler.cores.cores());
-            let fluid = unpacked.and_then(|it| Fluid::from_state(self.experiment, it).ok());
-            let Some((fluid, found)) = fluid.zip(postcard::from_bytes(exposure).ok()) else {
+            survey.slots.retain(|it| it.span.until <= at);
+            let cutter = self.cutter_at(state, survey);
+            let Some((cutter, found)) = cutter.zip(postcard::from_bytes(exposure).ok()) else {
                 return false;
             };
             if let (Some(meter), Some(found)) = (&mut self.exposure, found) {
                 meter.exposure = found;
             }
-            survey.slots.retain(|it| it.span.until <= at);
-            self.cutter =
-                Some(Cutter { survey, ..Cutter::new(self.experiment, fluid, self.budget) });
+            self.cutter = Some(cutter);
         }
         self.restart = Start { at, state: state.into(), exposure: exposure.to_vec() };
         (self.open, self.joined, self.stitcher) = (self.restart.clone(), joined, stitcher);

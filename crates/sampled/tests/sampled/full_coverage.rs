@@ -167,6 +167,33 @@ fn the_result_is_the_same_on_any_threads_and_on_any_executor() {
 }
 
 #[test]
+fn a_run_that_has_lacked_memory_takes_turns_with_its_spans_and_has_the_same_result() {
+    struct Short(Worker);
+    impl WindowExecutor for Short {
+        fn run(
+            &self,
+            task: &WindowTask,
+            experiment: &fabric_model::Experiment,
+            should_stop: &AtomicBool,
+        ) -> Result<Sample, Error> {
+            self.0.run(task, experiment, should_stop)
+        }
+
+        fn is_short_of_memory(&self) -> bool {
+            true
+        }
+    }
+    for sets in [vec![], JOB.to_vec(), with_timeout("nic.rto=1ms")] {
+        let sets = [&sets[..], &FULL, &["span=1ms"]].concat();
+        let short = Short(Worker { experiment: experiment("dcqcn", &sets), windows: 0.into() });
+        let [whole, in_turns] = [None, Some(&short as &dyn WindowExecutor)]
+            .map(|executor| run(&sets, &Means { executor, ..Means::default() }).summary);
+        assert!(whole.seams().len() > 8, "{} spans need no second turn", whole.seams().len());
+        assert_eq!((in_turns.digest, in_turns.estimation), (whole.digest, whole.estimation));
+    }
+}
+
+#[test]
 fn a_run_resumes_wherever_it_is_stopped_and_keeps_its_spans() {
     for sets in [[&JOB[..], &FULL].concat(), [&with_timeout("nic.rto=1ms")[..], &FULL].concat()] {
         let whole = run(&sets, &Means::default());
