@@ -24,7 +24,9 @@ The 196 spans of `hall-512-scattered` took 2,180 core-seconds with their fluid m
    [Catching up](1360-spans-that-supply-the-tables.md#what-it-costs) is a quarter of it, and is the first thing to save.
 2. **The leader's pass is still serial.** The last spans begin only when it ends, and the dense job's gradients are among them. So a leader needs 8 cores, and a pass of over 1,000 s misses the goal whatever the workers do.
    Workers of one core cannot lead this hall. The pass no longer feeds the recorder, but joining the spans takes that time instead.
-3. **A run that diverges** begins again on one worker, and takes hours. `hall-16k` has a timeout of 4 ms, so it should not, but only a run can show that.
+3. **Heavy spans are a tail on small workers.** With `hall-512` on 496 machines of one core, spans took 11 s on average, but the longest took 54 to 100 s. The last ended 60 to 96 s after the pass.
+   Splitting them would cut just those that [need their length](1361-the-shortest-span.md), so the remedy is workers of several cores.
+4. **A run that diverges** begins again on one worker, and takes hours. `hall-16k` has a timeout of 4 ms, so it should not, but only a run can show that.
 
 The leader's link is no limit. The size of a span's output was not measured on this hall. The run folder of `hall-512-scattered` has 51 MB.
 
@@ -34,7 +36,8 @@ The leader's link is no limit. The size of a span's output was not measured on t
 |---|---|
 | A span gets enough threads to end within 40% of the time that its run should take, even while the pass goes on | A window got one thread until the pass had ended. A span of 850 core-seconds would then be the run's tail |
 | A span that began with too few threads gets the helper's next free cores | Cheap spans leave cores free one at a time |
-| The leader holds states up to a quarter of its free memory, and only six once it has lacked memory | 1 GiB is 14 states of this hall, and a run's share of the cluster is 83 cores |
+| The leader holds states up to a quarter of its free memory | 1 GiB is 14 states of this hall, and a run's share of the cluster is 83 cores |
+| A leader that has lacked memory cuts six spans, and frees its fluid model until they have ended | The pass beside a span did not fit a worker that had held the old windows. Holding fewer states was not enough |
 | Spans add up the slices inside a domain where they end, as a packet run does | They are most of the hall's 3 billion messages |
 
 None of these was timed alone.

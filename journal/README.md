@@ -228,6 +228,10 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1342 [The cache misses of the fluid pass](1342-the-cache-misses-of-the-pass.md)
 - 1343 [Costs, and the time left of estimates](1343-costs-and-the-time-left.md)
 - 1344 [Where the time of the main job goes, with one pool of cores](1344-where-the-time-goes-now.md)
+- 1360 [Spans that supply the tables](1360-spans-that-supply-the-tables.md)
+- 1361 [The shortest span](1361-the-shortest-span.md)
+- 1362 [Intervals from the drift](1362-intervals-from-the-drift.md)
+- 1363 [The hall on a thousand cores](1363-the-hall-on-a-thousand-cores.md)
 
 ## Metrics, verdicts, causes and pages
 
