@@ -26,7 +26,7 @@ The 196 spans of `hall-512-scattered` took 2,180 core-seconds with their fluid m
    Workers of one core cannot lead this hall. The pass no longer feeds the recorder, but joining the spans takes that time instead.
 3. **Heavy spans are a tail on small workers.** With `hall-512` on 496 machines of one core, spans took 11 s on average, but the longest took 54 to 100 s. The last ended 60 to 96 s after the pass.
    Splitting them would cut just those that [need their length](1361-the-shortest-span.md), so the remedy is workers of several cores.
-4. **A run that diverges** begins again on one worker, and takes hours. `hall-16k` has a timeout of 4 ms, so it should not, but only a run can show that.
+4. **A run that diverges** begins again on one worker, and takes hours. `hall-16k` has a timeout of 4 ms, which should not cause that. But one of 32 runs of `hall-512` diverged, under DCQCN with seed 6, and we have not found out why.
 
 The leader's link is no limit. The size of a span's output was not measured on this hall. The run folder of `hall-512-scattered` has 51 MB.
 
