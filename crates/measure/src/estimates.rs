@@ -126,8 +126,7 @@ fn without_width(subject: Subject<'_>) -> Option<[f64; 2]> {
     use Metric::*;
     let Subject { metric, fluid, run, .. } = subject;
     Some(match metric {
-        // The fluid model keeps only the totals of a connection's slices, whose percentiles are not those of single slices.
-        SlowdownP99 if subject.is_of_a_job() => [0.0, f64::INFINITY],
+        _ if subject.is_percentile_of_slices() => [0.0, f64::INFINITY],
         PausedShare | PausedShareMax | PauseFrames | LongestPause | Deadlocks
             if run.lossless_priorities.is_empty() =>
         {

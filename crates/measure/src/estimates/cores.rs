@@ -50,6 +50,12 @@ impl<'a> Subject<'a> {
         self.loads().any(|it| matches!(it.kind, LoadKind::Job { .. } | LoadKind::Collective { .. }))
     }
 
+    /// An estimate keeps only the totals of a connection's slices. Those lack the spread of single slices, and the
+    /// size class of a short last slice, whose slowdown may be the worst by far.
+    pub fn is_percentile_of_slices(self) -> bool {
+        matches!(self.metric, Metric::SlowdownP50 | Metric::SlowdownP99) && self.is_of_a_job()
+    }
+
     /// Returns the metric whose width it has. An iteration of `[[training]]` has the error of its one collective.
     pub fn metric_of_width(self) -> Metric {
         let is_collective =

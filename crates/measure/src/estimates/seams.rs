@@ -43,8 +43,7 @@ pub(super) fn interval(subject: Subject<'_>, seams: &[Seam], source: &mut Proven
     match metric {
         // A run in which a message fails or the fabric locks has no spans.
         Undelivered | Deadlocks => return [figure; 2],
-        // Only the totals of a connection's slices are kept, whose percentiles are not those of single slices.
-        SlowdownP99 if subject.is_of_a_job() => return [0.0, f64::INFINITY],
+        _ if subject.is_percentile_of_slices() => return [0.0, f64::INFINITY],
         _ => {}
     }
     let (drifts, offset) = (drifts(subject, seams), offset_at_full_coverage(metric));

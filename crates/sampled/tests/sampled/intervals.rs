@@ -46,6 +46,17 @@ fn the_totals_of_slices_set_no_bound_on_the_slowest() {
 }
 
 #[test]
+fn the_totals_of_slices_hide_the_median_of_short_last_slices() {
+    let text = "topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 2, rate = '25Gbps' }
+        jobs = [{ ranks = '22,18,25,31,15,17,27,3,4,13,23,12,6,11,29,16', model = { parameters = 4e6, layers = 4, hidden = 512, sequence = 256, experts = 16, experts_per_token = 2, expert_parameters = 3e6 }, parallelism = { expert = 8 }, routing = { imbalance = 2 }, compute = { forward = '3ms' }, iterations = 1 }]";
+    let packets = run(text, &[]).metrics.get(SlowdownP50).unwrap();
+    for engine in [FLUID, &["engine=sampled", "coverage=100%", "span=20ms"]] {
+        let [low, high] = interval(&run(text, engine), SlowdownP50);
+        assert!((low..=high).contains(&packets), "{packets} is not in {low} to {high}");
+    }
+}
+
+#[test]
 fn a_queue_of_near_and_far_senders_leaves_times_open() {
     let text = "topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 2, spines = 2, leaf_spine.length = '2km' }
         reads = [{ clients = '0', servers = '4-15', bytes = '1MB' }]";
