@@ -13,7 +13,7 @@ Each pass, window and packet run holds a *share* of the pool, and asks it at its
 - Each further core goes to the share that would end last. Its work left is its own pace so far, which starts from [an expected cost](1343-costs-and-the-time-left.md). So `hpcc` had three cores while `trimmed` had one, with no rule about schemes.
 - A window also counts the work that waits for it, which is its run's queued windows and a pass that it holds up.
 - A window keeps one core while it builds, hands over and measures. A packet run changes its threads only after 15 times as long as that took.
-- Runs that begin together take memory in order of their cost, and one that waits lends all its cores.
+- Runs that begin together take memory in order of their cost, and one that waits lends all its cores. Its work counts behind the run that can end first, since it would otherwise begin only when all have ended. No large run has timed that rule.
 
 This replaced `Placement::Growing`, the sampler's own division and its growth by age.
 

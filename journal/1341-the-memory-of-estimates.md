@@ -27,6 +27,7 @@ The old count stays, because it decides whether a run can look back, and so deci
 | The solo of the reads | 2.5 GB | 1.7 GB | 0.8 GB, and 3.3 GB under `trimmed` if nothing is given back |
 
 Windows no longer belong to their run's reservation. A run sets half of one aside, and the windows of all runs share that and whatever is left. A run needs its peak only at its end, so further windows may begin while the process really has less than three quarters of its limit.
+Estimates can also be too low: a fluid run of `mix-4096` under `trim` peaked at 3.2 GB with the extent hook below, against 1.6 GB, and we did not find why. So no further window begins while the process has over 92%.
 
 ## Huge pages
 

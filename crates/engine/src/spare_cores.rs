@@ -41,6 +41,7 @@ struct Demand {
     counts: Arc<Counts>,
     /// The most cores that it can use now. That is 0 while it is paused.
     max: usize,
+    kind: Kind,
     /// The seconds that all its work was expected to take on one core.
     expected: f64,
     /// The progress at which that was said or which it first reported, and its latest.
@@ -51,6 +52,14 @@ struct Demand {
     /// The same for its work that is left, and for other work that cannot begin before its end.
     left: f64,
     behind: f64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Run,
+    /// It cannot begin until another run has ended.
+    WaitingRun,
+    Window,
 }
 
 /// The part of a [`Demand`] that its share reads without the pool's lock.
@@ -115,6 +124,7 @@ impl SpareCores {
         let demand = Demand {
             counts: counts.clone(),
             max,
+            kind: if own > 0 { Kind::Run } else { Kind::Window },
             expected: 1.0,
             progress: None,
             spent: 0.0,
@@ -145,16 +155,28 @@ impl Division {
 
     /// Works out how many cores each share is due.
     fn divide(&mut self) {
-        let mut dues = Vec::from_iter(self.shares.values().map(|it| (it, it.max.min(1))));
-        let mut ends = Vec::from_iter(dues.iter().map(|&(it, cores)| it.claim_beyond(cores)));
-        for _ in dues.iter().map(|it| it.1).sum()..self.total() {
-            let claims = ends.iter().enumerate().filter_map(|(index, it)| Some((index, (*it)?)));
-            let Some((last, _)) = claims.max_by(|a, b| a.1.total_cmp(&b.1)) else { break };
-            let (demand, cores) = &mut dues[last];
-            *cores += 1;
-            ends[last] = demand.claim_beyond(*cores);
+        let demands = Vec::from_iter(self.shares.values());
+        let mut work = Vec::from_iter(demands.iter().map(|it| it.left + it.behind));
+        // A run that waits will follow one of those that can end first. Otherwise it would begin when all others end.
+        let mut runs = Vec::from_iter((0..work.len()).filter(|&it| demands[it].kind == Kind::Run));
+        runs.sort_by(|&a, &b| demands[a].left.total_cmp(&demands[b].left));
+        for (waiting, run) in demands.iter().filter(|it| it.kind == Kind::WaitingRun).zip(runs) {
+            work[run] += waiting.left;
         }
-        dues.iter().for_each(|(demand, cores)| demand.counts.due.store(*cores, Relaxed));
+        let mut dues = Vec::from_iter(demands.iter().map(|it| it.max.min(1)));
+        let claim = |index: usize, cores| demands[index].claim_beyond(cores, work[index]);
+        let mut claims =
+            Vec::from_iter(dues.iter().enumerate().map(|(it, &cores)| claim(it, cores)));
+        for _ in dues.iter().sum()..self.total() {
+            let all = claims.iter().enumerate().filter_map(|(index, it)| Some((index, (*it)?)));
+            let Some((last, _)) = all.max_by(|a, b| a.1.total_cmp(&b.1)) else { break };
+            dues[last] += 1;
+            claims[last] = claim(last, dues[last]);
+        }
+        demands
+            .iter()
+            .zip(dues)
+            .for_each(|(demand, cores)| demand.counts.due.store(cores, Relaxed));
     }
 
     /// Gives the share `id` what it is due, as far as that is spare. It may owe its first core, which the others give up at
@@ -175,10 +197,10 @@ impl Demand {
         self.counts.held.load(Relaxed)
     }
 
-    /// Returns how strong its claim is to one more than so many `cores`, if it could use that.
-    fn claim_beyond(&self, cores: usize) -> Option<f64> {
+    /// Returns how strong its claim is to one more than so many `cores`, with this much `work`, if it could use that.
+    fn claim_beyond(&self, cores: usize, work: f64) -> Option<f64> {
         let advantage = if cores < self.held() { ADVANTAGE_OF_HOLDER } else { 1.0 };
-        (cores < self.max).then(|| (self.left + self.behind) / speedup(cores) * advantage)
+        (cores < self.max).then(|| work / speedup(cores) * advantage)
     }
 
     fn count_time(&mut self) {
@@ -239,6 +261,12 @@ impl CoreShare {
     /// Says that the work can use at most so many `cores` for now, and returns any others. With 0 it is paused.
     pub fn limit_to(&self, cores: usize) {
         self.change(|demand| demand.max = cores.min(self.0.max)).settle(self.0.id);
+    }
+
+    /// Says whether this run has to wait for the end of another. It is paused meanwhile.
+    pub fn set_waiting(&self, is_waiting: bool) {
+        drop(self.change(|it| it.kind = if is_waiting { Kind::WaitingRun } else { Kind::Run }));
+        self.limit_to(if is_waiting { 0 } else { self.0.max });
     }
 
     /// Ends a pause with a limit of so many `cores`, unless each core has a share already. Returns whether it has ended.
@@ -316,6 +344,19 @@ mod tests {
         assert_eq!(settled([&long, &narrow]), [8, 2]);
         drop((long, short, narrow));
         assert_eq!(pool.take(100), 4);
+    }
+
+    #[test]
+    fn the_shortest_run_is_hurried_while_another_waits_for_an_end() {
+        let pool = SpareCores::default();
+        let [long, short, waiting] = [(); 3].map(|()| pool.share(3, 9));
+        for (share, seconds) in [(&long, 150.0), (&short, 100.0), (&waiting, 200.0)] {
+            share.expect(seconds);
+        }
+        waiting.set_waiting(true);
+        assert_eq!(settled([&long, &short]), [3, 6]);
+        waiting.set_waiting(false);
+        assert_eq!(settled([&long, &short, &waiting]), [3, 2, 4]);
     }
 
     #[test]

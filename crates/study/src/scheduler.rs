@@ -266,12 +266,12 @@ impl Slot<'_, '_> {
         let began = Instant::now();
         while !(self.allocation.has_turn() && run.try_reserve_memory()?) {
             if cores.held() > 0 && began.elapsed() > WAIT_BEFORE_LENDING {
-                cores.limit_to(0);
+                cores.set_waiting(true);
             }
             std::thread::sleep(MEMORY_POLL_INTERVAL);
         }
         self.allocation.end_turn();
-        cores.limit_to(cores.max());
+        cores.set_waiting(false);
         Ok(())
     }
 }

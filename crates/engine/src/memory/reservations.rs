@@ -21,6 +21,9 @@ const WINDOWS_PER_RUN: f64 = 0.5;
 const MAX_SHARE_FOR_MORE_WINDOWS: f64 = 0.75;
 const TIME_TO_GROW: Duration = Duration::from_secs(15);
 
+/// Estimates can be too low, so no further window begins while the process really takes more than this share.
+const MAX_SHARE_FOR_WINDOWS: f64 = 0.92;
+
 /// Memory is short once the process takes this share of its limit.
 const SHARE_WHEN_SHORT: f64 = 0.88;
 
@@ -152,12 +155,13 @@ impl WindowMemory {
         let wanted = self.bytes + ledger.queue.range(..place).map(|it| it.1).sum::<u64>();
         ledger.growing.retain(|(began, _)| began.elapsed() < TIME_TO_GROW);
         let to_come = ledger.growing.iter().map(|it| it.1).sum::<u64>().min(held.of_windows);
-        let is_unused = |resident| {
-            (resident + to_come + wanted) as f64 <= limit as f64 * MAX_SHARE_FOR_MORE_WINDOWS
+        let is_reserved = held.in_use() + wanted <= limit;
+        let has_room = |resident: u64| {
+            let is_within = |bytes: u64, share: f64| bytes as f64 <= limit as f64 * share;
+            (is_reserved && is_within(resident, MAX_SHARE_FOR_WINDOWS))
+                || is_within(resident + to_come + wanted, MAX_SHARE_FOR_MORE_WINDOWS)
         };
-        let fits = held.of_windows == 0
-            || held.in_use() + wanted <= limit
-            || resident_bytes().is_some_and(is_unused);
+        let fits = held.of_windows == 0 || resident_bytes().map_or(is_reserved, has_room);
         self.place = (!fits).then_some(place);
         if !fits {
             ledger.queue.insert(place, self.bytes);
@@ -236,8 +240,8 @@ mod tests {
             let mut memory = needs.of_windows();
             Vec::from_iter(std::iter::from_fn(|| memory.try_reserve_within(limit, || resident)))
         };
-        let cases = [(100, None), (60, None), (100, Some(90)), (100, Some(5))];
-        assert_eq!(cases.map(|(limit, resident)| windows(limit, resident).len()), [2, 1, 2, 3]);
+        let cases = [(100, None), (60, None), (100, Some(90)), (100, Some(95)), (100, Some(5))];
+        assert_eq!(cases.map(|(limit, resident)| windows(limit, resident).len()), [2, 1, 2, 1, 3]);
         assert!(resident_bytes() > Some(100_000));
 
         let mut under_way = windows(100, None);
