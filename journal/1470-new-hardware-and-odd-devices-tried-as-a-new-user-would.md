@@ -21,6 +21,7 @@
 |---|---|
 | [Under CBFC, a run that was paused for 71% of its time had no pause frames](bugs/credits-pause-a-port-without-a-pause-frame.md) | Mended |
 | [The fluid model dropped overdue RTT probes](bugs/fluid-model-forgets-overdue-rtt-probes.md) | Mended |
+| At full coverage, the interval of a ring's bus bandwidth lay below that of packets on 5 of 12 seeds of `starter` with eight times its load. With named switches it missed on 3 of 12 | A known issue |
 | Under `doca-rtt`, a lone flow on a round trip of 160 µs took 5,298 times its ideal time, in silence | That is the example's law. It now gets a warning |
 | `cbfc.credits` without `cbfc.enabled` ran PFC, and the verdict listed the key among those that it passed with | A warning, and one for `switch.fast_cnp` |
 | `switch.ecn.enabled` was answered with `cbfc.enabled`, a large `cbfc.packet_overhead` with "write i8", and a refusal under `forward` spoke of dropping | New words |
@@ -33,7 +34,7 @@ The sender could report its count with the credits that it has spent, but a run 
 
 - `advise` does not offer to turn a named switch's ECN back on. It lowered Kmax everywhere else instead. The page now says so.
 - The example ignores a second answer that comes before the QP has sent again, and `doca-rtt` acts on it. That needs several probes under way, and a rate so low that no packet leaves between two answers.
-- The widths of intervals were not fitted on `doca-rtt`.
+- The widths of intervals were not fitted on `doca-rtt`. On that heavier `starter`, 3 of its 624 fluid intervals missed, against 1 under `dcqcn`. None did on `starter` itself or on `incast`.
 
 ## The tests that those changes altered
 
