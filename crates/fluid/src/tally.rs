@@ -18,6 +18,10 @@ const MAX_COLLECTIVES_AT_ONCE: usize = 16;
 /// The slices of one record were posted within this time, so that a timeline can place them.
 const MAX_SPAN: Duration = Duration::from_millis(20);
 
+/// A record has only the mean slowdown of its slices. Percentiles are taken from those means, so slices whose times differ
+/// by more than this factor get separate records.
+const MAX_RATIO_OF_TIMES: f64 = 2.0;
+
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Tally {
     /// The message ids of the collective that `open` belongs to.
@@ -35,12 +39,19 @@ impl Tally {
             self.ids = ids_of_collective(id, fabric);
         } else if let Some(open) = &mut self.open
             && new.posting.start < open.posting.start + MAX_SPAN
+            && take_about_as_long(open, &new)
         {
             open.add(&new);
             return None;
         }
         self.open.replace(new)
     }
+}
+
+#[inline]
+fn take_about_as_long(a: &Slices, b: &Slices) -> bool {
+    let [a, b] = [(a, b), (b, a)].map(|it| it.0.in_flight.as_picos() as f64 * it.1.count as f64);
+    a.max(b) <= MAX_RATIO_OF_TIMES * a.min(b)
 }
 
 /// Returns the totals of a message, which was first `cleared` at that time, and was delivered and acknowledged at these.

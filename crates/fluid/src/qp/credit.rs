@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 
 use fabric_model::schemes::{CcEvent, CreditRules, GrantConfig};
-use fabric_model::units::Duration;
+use fabric_model::units::{Duration, Rate};
 use serde::{Deserialize, Serialize};
 
 use super::Qp;
@@ -54,8 +54,19 @@ impl Qp {
 
 impl Credit {
     /// Gives a QP that was idle what it may send unasked. Under RCCC it may do so only until it has heard from the
-    /// receiver, which takes the time `to_answer`. A receiver that has room then grants the rest unasked.
-    pub fn wake(&mut self, config: &GrantConfig, to_answer: Picos, control: &Control) {
+    /// receiver, which takes a `round_trip` and a `step`. A receiver that has room then grants the rest unasked.
+    ///
+    /// Whatever exceeds the receiver's `intake` stays queued for as long as the QP is busy, since grants only replace what
+    /// leaves. So the step and the rest count at that rate, if it is the lower one.
+    pub fn wake(
+        &mut self,
+        config: &GrantConfig,
+        [round_trip, step]: [Picos; 2],
+        intake: Rate,
+        control: &Control,
+    ) {
+        let share = intake.ratio(control.path.line_rate).min(1.0);
+        let to_answer = round_trip + (step as f64 * share) as Picos;
         let unasked = match config.rules {
             CreditRules::StreamOffsets => config.speculative,
             CreditRules::Rccc { .. } => config.speculative.min(Duration::from_picos(to_answer)),
@@ -67,7 +78,7 @@ impl Credit {
             (self.coming, self.balance) = (0, self.balance.min(all));
         }
         self.balance = self.balance.max(sure);
-        self.spare = all.saturating_sub(self.balance);
+        self.spare = (all.saturating_sub(self.balance) as f64 * share) as u64;
     }
 
     /// Takes in the grants that have arrived.

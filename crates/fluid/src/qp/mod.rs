@@ -293,7 +293,10 @@ impl Qp {
         {
             credit.period = period;
             let round_trip = self.route.there(cx.net.packet) + self.route.back;
-            credit.wake(config, round_trip + cx.net.step, &self.control);
+            let of_link = self.control.path.receiver_rate;
+            let slow = cx.net.fabric.settings.nic.receive_rate(self.address.dst);
+            let intake = slow.filter(|&it| it < of_link).unwrap_or(of_link);
+            credit.wake(config, [round_trip, cx.net.step], intake, &self.control);
         }
         self.end += cx.net.on_wire(ready.message.bytes);
         self.posted += 1;

@@ -57,7 +57,10 @@ impl Pacer {
             (self.from, self.bytes) = (step.from, 0);
             return Some(Allowance { rate, bytes: f64::INFINITY, from: step.from });
         }
-        let due = if repaces { self.due(rate) } else { self.paced_until };
+        if repaces {
+            self.repace(step.from, rate, cx.net.packet);
+        }
+        let due = self.paced_until;
         if due >= step.until {
             self.held_until = due;
             return None;
@@ -76,6 +79,21 @@ impl Pacer {
         self.bytes = bytes;
         self.paced_until = self.due(rate);
         self.held_until = self.paced_until;
+    }
+
+    /// Applies a new `rate` to the bytes that have not had their time by `now`, and always to the last `packet`.
+    ///
+    /// A NIC repaces only its next packet. If a deep cut applied to a whole step's bytes, it would hold the QP for milliseconds.
+    #[inline]
+    fn repace(&mut self, now: Picos, rate: f64, packet: u64) {
+        if self.bytes > packet && now > self.from {
+            let length = (self.paced_until - self.from).max(1) as i64 as f64;
+            let bytes = self.bytes as i64 as f64;
+            let share = ((now - self.from) as i64 as f64 / length).min(1.0 - packet as f64 / bytes);
+            self.from += (share * length) as i64 as u64;
+            self.bytes -= (share * bytes) as i64 as u64;
+        }
+        self.paced_until = self.due(rate);
     }
 
     #[inline]
