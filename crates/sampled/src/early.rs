@@ -242,7 +242,9 @@ impl EarlyWindows {
         };
         let [earliest, latest] =
             [MIN_WARM_UPS, MAX_WARM_UPS].map(|it| open.at_least_from + self.warm_up * it);
-        let usual = time_with(self.size).clamp(earliest, latest);
+        // A window that is only for a fault ends with it, so that the later faults can have theirs.
+        let is_of_fault = open.trigger.as_deref() == Some(OF_A_FAULT);
+        let usual = time_with(if is_of_fault { 0.0 } else { self.size }).clamp(earliest, latest);
         let for_fault = open.fault_until.map(|it| it.min(time_with(self.left_for_faults.max(0.0))));
         usual.max(for_fault.unwrap_or(usual)).next_multiple(survey.step)
     }

@@ -1,24 +1,25 @@
 //! How likely each part of the load is to be hurt when a link goes down, comes back or corrupts bits.
 //!
 //! With packets, a transfer comes somewhat earlier or later than in the fluid model, so a fault can hit one that it misses
-//! here. The chance of that is taken to fall with their distance in time. It is summed over the transfers that cross the
-//! link, from the records of the fluid pass. See `journal/1160-packets-answer-the-gaps.md`.
+//! here. A job's transfers move together, by its [drift](super::drift). Any other is taken to meet the fault with a chance that
+//! falls with their distance in time. All this comes from the records of the fluid pass. See `journal/1160-packets-answer-the-gaps.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use fabric_fluid::Fluid;
 use fabric_measure::Loads;
 use fabric_model::fault::{Fault, FaultKind};
-use fabric_model::ids::NodeId;
+use fabric_model::ids::{NodeId, PortId};
 use fabric_model::record::{Event, Record};
 use fabric_model::settings::QpTimers;
-use fabric_model::units::Duration;
-use fabric_model::workload::{LoadKind, WriteStarts};
+use fabric_model::units::{Bytes, Duration, Time};
+use fabric_model::workload::{LoadKind, Message, WriteStarts};
 use fabric_model::{Experiment, Fabric, SliceLayout};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::changes::{self, Change};
+use super::drift::{Bins, BusyBins, MAX_DRIFT, Series};
 use super::passage::{Passage, distance, is_sprayed, seconds};
 use crate::parts::{Part, PartKind};
 use crate::span::Span;
@@ -26,9 +27,6 @@ use crate::survey::MAX_TAGS;
 
 /// Each change costs a look at many records. If there are more, all traffic counts as exposed to all.
 const MAX_CHANGES: usize = 64;
-
-/// Traffic that waits for other traffic can be ahead or behind by this share of the time since the start.
-const DRIFT: f64 = 0.35;
 
 /// Any transfer can be held up for so many times its own length.
 const DELAY_IN_LENGTHS: u64 = 3;
@@ -47,8 +45,15 @@ pub(crate) struct Exposure {
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct AtChange {
     pub risks: BTreeMap<Part, Risk>,
-    /// The [`Risk::timeouts`] of each sender and receiver, whose later messages would wait too.
-    of_pairs: FxHashMap<(NodeId, NodeId), f32>,
+    /// A part that waits for other traffic has its timeouts and loops here. All the writes of a checkpoint count as its first.
+    pub over_time: BTreeMap<Part, RiskOverTime>,
+    /// By tag, when it has used the network.
+    pub busy: Vec<BusyBins>,
+    /// The seconds that the links need for their sampled queues, on average.
+    pub waits: Series,
+    /// The [`Risk::timeouts`] of each sender and receiver, whose later messages would wait too. If they are all of one
+    /// job, that is named.
+    of_pairs: FxHashMap<(NodeId, NodeId), (f32, Option<PartKind>)>,
     /// Bounds on the chance that looping packets fill a priority group. The first is for the transfers that the fluid model
     /// has while the routes are stale. The second is for those before and after, of which a window says nothing.
     pub seen_lock: f32,
@@ -67,6 +72,13 @@ pub(super) struct Risk {
     pub loops: f32,
     /// Whether the fluid model has it at a dead end while the routes are stale.
     pub was_held: bool,
+}
+
+/// The [`Risk::timeouts`] and the [`Risk::loops`] that a change would bring at each time of the fluid pass.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct RiskOverTime {
+    pub timeouts: Series,
+    pub loops: Series,
 }
 
 /// Fills an [`Exposure`] during the pass.
@@ -110,7 +122,11 @@ impl<'a> ExposureMeter<'a> {
             };
             others.iter().chain([&load.tag]).for_each(|it| is_punctual[it.0 as usize] = false);
         }
-        let of_changes = changes.iter().map(|_| AtChange::default()).collect();
+        let busy = vec![BusyBins::default(); experiment.tags.len()];
+        let of_changes = changes
+            .iter()
+            .map(|_| AtChange { busy: busy.clone(), ..AtChange::default() })
+            .collect();
         let exposure = Exposure { of_changes, ..Exposure::default() };
         let corrupting =
             corrupting.into_iter().map(|(it, loss)| (Change::of_fault(it, fabric), loss));
@@ -133,12 +149,16 @@ impl<'a> ExposureMeter<'a> {
             let (message, posting, until, slices) = match &record.event {
                 Event::Ended { message, posting: Some(it), .. } => (message, it, record.at, 0),
                 Event::SlicesEnded(it) => (&it.first, &it.posting, it.acked, it.count),
+                &Event::QueueSampled { port, peak, .. } => {
+                    self.add_queue((record.node, port), peak, record.at);
+                    continue;
+                }
                 _ => continue,
             };
             let (src, span) = (record.node, Span { from: posting.start, until });
             let is_punctual = self.is_punctual.get(message.tag.0 as usize) == Some(&true);
             let can_meet = |other: Span| {
-                let drift = other.from.elapsed().scaled(if is_punctual { 0.0 } else { DRIFT });
+                let drift = other.from.elapsed().scaled(if is_punctual { 0.0 } else { MAX_DRIFT });
                 let longest = Span { until: span.until + span.length() * DELAY_IN_LENGTHS, ..span };
                 distance(longest, other) <= drift
             };
@@ -169,18 +189,16 @@ impl<'a> ExposureMeter<'a> {
                 *self.exposure.corrupted.entry(message.tag.0).or_default() += *loss * unrevealed;
             }
             for (change, found) in self.changes.iter_mut().zip(&mut self.exposure.of_changes) {
-                let ahead = found.of_pairs.get(&(src, message.dst)).copied();
-                if let Some(ahead) = ahead.filter(|_| span.from < change.stale.until + rto) {
-                    let part = Part::of(message, loads);
-                    let own = &mut found.risks.entry(part).or_default().ahead;
-                    // The messages of one operation have different QPs.
-                    let is_one = matches!(part.kind, PartKind::Operation { .. });
-                    *own = if is_one { *own + ahead } else { own.max(ahead) };
+                if !is_punctual && span.from < change.stale.from {
+                    found.busy[message.tag.0 as usize].add(span, Bins::around(change.stale));
+                }
+                if span.from < change.stale.until + rto {
+                    found.add_ahead(src, message, loads);
                 }
                 if can_meet(change.stale)
                     && let Some(passage) = passage_over(change)
                 {
-                    found.add(&passage, Part::of(message, loads), change, fabric);
+                    found.add(&passage, (Part::of(message, loads), is_punctual), change, fabric);
                     let is_seen = distance(span, change.stale) == Duration::ZERO;
                     let sum = if is_seen { &mut found.seen_lock } else { &mut found.unseen_lock };
                     *sum += passage.lock(change.stale, self.xoff, fabric);
@@ -188,18 +206,65 @@ impl<'a> ExposureMeter<'a> {
             }
         }
     }
+
+    /// Takes note of the `peak` of a port's queue in the interval that ended `at` that time.
+    fn add_queue(&mut self, (node, port): (NodeId, PortId), peak: Bytes, at: Time) {
+        let Fabric { topology, settings, .. } = self.fabric;
+        let span = Span { from: at - settings.records.queue_interval.min(at.elapsed()), until: at };
+        let all = self.changes.iter().zip(&mut self.exposure.of_changes);
+        for (change, found) in all.filter(|it| it.0.ports.contains(&(node, port))) {
+            let wait = seconds(topology.outgoing(node, port).cable.rate.byte_time().times(peak));
+            found.waits.add(wait / change.ports.len() as f32, span, Bins::around(change.stale));
+        }
+    }
 }
 
 impl AtChange {
-    fn add(&mut self, passage: &Passage<'_>, part: Part, change: &Change<'_>, fabric: &Fabric) {
-        let (Passage { src, message, span, data, acks, .. }, stale) = (*passage, change.stale);
-        let risk = self.risks.entry(part).or_default();
-        if let Some(last) = passage.last_packets(fabric).filter(|_| change.loses_packets) {
-            let within = passage.length(fabric).max(distance(span, Span::at(stale.from)) * 2);
-            risk.timeouts += last / seconds(within);
-            *self.of_pairs.entry((src, message.dst)).or_default() += last / seconds(within);
+    /// Gives a `message` of `src` the risk of the earlier ones between its hosts. A job has counted that of its own already.
+    fn add_ahead(&mut self, src: NodeId, message: &Message, loads: &Loads<'_>) {
+        let Some(&(ahead, job)) = self.of_pairs.get(&(src, message.dst)) else { return };
+        let part = Part::of(message, loads);
+        if job == Some(part.kind) {
+            return;
         }
-        risk.loops += passage.loops(stale, fabric);
+        let own = &mut self.risks.entry(part).or_default().ahead;
+        // The messages of one operation have different QPs.
+        let is_one = matches!(part.kind, PartKind::Operation { .. });
+        *own = if is_one { *own + ahead } else { own.max(ahead) };
+    }
+
+    fn add(
+        &mut self,
+        passage: &Passage<'_>,
+        (part, is_punctual): (Part, bool),
+        change: &Change<'_>,
+        fabric: &Fabric,
+    ) {
+        let (Passage { src, message, span, data, acks, .. }, stale) = (*passage, change.stale);
+        let (risk, length) = (self.risks.entry(part).or_default(), passage.length(fabric));
+        let last = passage.last_packets(fabric).filter(|_| change.loses_packets).unwrap_or(0.0);
+        let timeouts = last / seconds(length.max(distance(span, Span::at(stale.from)) * 2));
+        if timeouts > 0.0 {
+            let own = Some(part.kind).filter(|it| matches!(it, PartKind::Job { .. }));
+            let (sum, job) = self.of_pairs.entry((src, message.dst)).or_insert((0.0, own));
+            *sum += timeouts;
+            job.take_if(|it| Some(*it) != own);
+        }
+        if is_punctual {
+            risk.timeouts += timeouts;
+            risk.loops += passage.meets(stale, fabric) * passage.loops(fabric);
+        } else {
+            let kind = match part.kind {
+                PartKind::Operation { load, .. } => PartKind::Operation { load, number: 0 },
+                kind => kind,
+            };
+            let (own, bins) =
+                (self.over_time.entry(Part { kind, ..part }).or_default(), Bins::around(stale));
+            let under_way = Span { until: span.from + length, ..span };
+            own.timeouts.add(last / seconds(length), under_way, bins);
+            let from = span.from - stale.length().min(span.from.elapsed());
+            own.loops.add(passage.loops(fabric), Span { from, ..under_way }, bins);
+        }
         let waits_for_routes =
             span.from <= stale.until && span.until >= stale.from + stale.length().scaled(0.5);
         risk.was_held |=

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use fabric_model::Fabric;
 use fabric_model::fault::{Fault, FaultKind, dead_ports, lost_neighbours};
 use fabric_model::ids::NodeId;
-use fabric_model::settings::QpTimers;
+use fabric_model::settings::{QpTimers, RecordSettings};
 use fabric_model::units::{Duration, Time};
 use fabric_model::workload::LoadKind;
 use fabric_records::{Effect, Gap};
@@ -18,10 +18,9 @@ use itertools::Itertools;
 use super::changes::{self, Change, peer_at};
 use super::exposure::{AtChange, ExposureMeter, loss_of, outages, time_to_recover};
 use super::passage::seconds;
-use super::stalls::{self, Delay, Hazard, MAX_CHANCE};
+use super::stalls::{self, Delay, Hazard, MAX_CHANCE, Residence};
 use super::waiting::{delayed_by, names_delayed_by};
 use super::{ANY_OVERFLOW, ANY_SPEED, Evidence, Gaps, TAIL_ERROR, windows};
-use crate::parts::Part;
 use crate::span::Span;
 
 /// Each retry of a packet would have to be lost at the very instant of another fault. That is allowed for so often.
@@ -58,7 +57,7 @@ pub(super) fn find(evidence: &Evidence<'_>, gaps: &mut Gaps) -> Duration {
     let outage = outage(evidence);
     of_loads(evidence, meter, &hazards, gaps);
 
-    let has_crossings = hazards.iter().any(|it| it.risks.is_none_or(|risks| !risks.is_empty()));
+    let has_crossings = hazards.iter().any(|it| it.found.is_none_or(|it| !it.risks.is_empty()));
     let can_lock = hazards.iter().any(|it| it.locked > Duration::ZERO);
     let reason = "a link that fails loses packets, and luck decides whether they cost a timeout";
     gaps.add_if(!hazards.is_empty(), reason, &[Effect::Drops]);
@@ -125,8 +124,8 @@ fn hazards<'a>(evidence: &Evidence<'a>, meter: Option<&'a ExposureMeter<'_>>) ->
         loses_packets: true,
         changes_routes: true,
         locked,
-        risks: None,
-        residence: 0.0,
+        found: None,
+        residence: Residence::default(),
         seen_waiting: BTreeSet::new(),
     };
     let all = match (meter, evidence.meter) {
@@ -136,8 +135,8 @@ fn hazards<'a>(evidence: &Evidence<'a>, meter: Option<&'a ExposureMeter<'_>>) ->
                 loses_packets: change.loses_packets,
                 changes_routes: change.changes_routes,
                 locked: if can_lock(change, found, evidence) { locked } else { Duration::ZERO },
-                risks: Some(&found.risks),
-                residence: residence(change, evidence),
+                found: Some(found),
+                residence: Residence::new(found, change.stale, residence(change, evidence)),
                 seen_waiting: windows::waiting_after(change.stale.from, evidence.samples),
                 stale: change.stale,
             }))
@@ -171,16 +170,21 @@ fn can_lock(change: &Change<'_>, found: &AtChange, evidence: &Evidence<'_>) -> b
     change.changes_routes && found.has_detours && !(is_calm && found.unseen_lock < MAX_CHANCE)
 }
 
-/// Returns for how many seconds a packet can be on a link of the `change`, or queued for it.
-fn residence(change: &Change<'_>, Evidence { experiment, usage, .. }: &Evidence<'_>) -> f32 {
-    let fabric = &experiment.fabric;
-    let of_port = |&(node, port): &_| {
-        let link = fabric.topology.outgoing(node, port);
-        let queued = usage.waits.get(&(node, port)).copied().unwrap_or_default();
-        fabric.latency().hop(link, fabric.largest_frame()) + queued
-    };
-    let total: Duration = change.ports.iter().map(of_port).sum();
-    seconds(total) / change.ports.len() as f32
+/// Returns for how many seconds a packet can be on a link of the `change` or queued for it, if the queue is too short to be
+/// sampled, and if it is at its peak.
+fn residence(change: &Change<'_>, Evidence { experiment, usage, .. }: &Evidence<'_>) -> [f32; 2] {
+    let (fabric, records) = (&experiment.fabric, &experiment.fabric.settings.records);
+    let are_samples_rare = records.queue_interval > RecordSettings::default().queue_interval;
+    [are_samples_rare, true].map(|is_at_peak| {
+        let of_port = |&(node, port): &_| {
+            let link = fabric.topology.outgoing(node, port);
+            let peak = usage.waits.get(&(node, port)).copied().unwrap_or_default();
+            let unsampled = link.cable.rate.byte_time().times(records.queue_floor);
+            let queued = if is_at_peak { peak } else { peak.min(unsampled) };
+            fabric.latency().hop(link, fabric.largest_frame()) + queued
+        };
+        seconds(change.ports.iter().map(of_port).sum()) / change.ports.len() as f32
+    })
 }
 
 /// Returns the time from the first to the last fault of a host that has any traffic.
@@ -218,9 +222,9 @@ fn of_loads(
     let delayed = Vec::from_iter(tags.clone().map(|tag| delayed_by(tag, experiment)));
     for tag in tags {
         let is_punctual = meter.is_punctual[tag as usize];
-        let are_own = |part: &Part| delayed[part.tag as usize].contains(&tag);
+        let are_own = |other: u32| delayed[other as usize].contains(&tag);
         let rto = if is_punctual { plain.rto } else { longest_rto(evidence) };
-        let is_cut_off = is_punctual && cut_off.iter().any(are_own);
+        let is_cut_off = is_punctual && cut_off.iter().any(|it| are_own(it.tag));
         let delay = stalls::of_load(hazards, are_own, rto);
         let delay = delay.and_either_way(if is_cut_off { outage_ns } else { 0 });
         if delay == Delay::default() {

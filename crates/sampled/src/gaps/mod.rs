@@ -7,7 +7,7 @@
 //! | Module | Looks at |
 //! |---|---|
 //! | `settings` | Every setting, and a plug-in's handlers |
-//! | `faults` | Every fault. It has the `changes` of links, the `exposure` of each load to them, and the `stalls` that follow |
+//! | `faults` | Every fault. It has the `changes` of links, the `exposure` of each load to them, its `drift`, and the `stalls` that follow |
 //! | `buffers` | Whether a switch can run out of room |
 //! | `cuts` | What an unlucky ECN mark can cost |
 //! | `late` | What the timeouts of queued packets can cost |
@@ -20,6 +20,7 @@
 mod buffers;
 mod changes;
 mod cuts;
+mod drift;
 mod exposure;
 mod faults;
 mod late;

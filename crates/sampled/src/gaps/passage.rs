@@ -68,7 +68,7 @@ impl Passage<'_> {
     }
 
     /// Returns the chance that packets have it under way while the routes are `stale`.
-    fn meets(&self, stale: Span, fabric: &Fabric) -> f32 {
+    pub fn meets(&self, stale: Span, fabric: &Fabric) -> f32 {
         let (both, away) = (self.length(fabric) + stale.length(), distance(self.span, stale) * 2);
         if both < away { both.ratio(away) as f32 } else { 1.0 }
     }
@@ -79,9 +79,9 @@ impl Passage<'_> {
         self.data.at_dead_end * self.there.at_dead_end
     }
 
-    /// Returns the chance that a packet of it loops for as long as the routes are `stale`. One that switches spray soon
-    /// finds another way.
-    pub fn loops(&self, stale: Span, fabric: &Fabric) -> f32 {
+    /// Returns the chance that a packet of it loops until the routes have converged, if it is under way while they are
+    /// stale. One that switches spray soon finds another way.
+    pub fn loops(&self, fabric: &Fabric) -> f32 {
         if fabric.settings.routing.balance.is_per_packet() {
             return 0.0;
         }
@@ -90,7 +90,7 @@ impl Passage<'_> {
         // A QP that probes sends a looping packet again, and most likely on another path.
         let paths =
             if is_sprayed(fabric) && !self.probes(fabric) { self.packets(fabric) } else { 1.0 };
-        self.meets(stale, fabric) * (self.returning() + others) * paths
+        (self.returning() + others) * paths
     }
 
     /// Returns its term of a bound on the chance that data fills `xoff` bytes of a loop while the routes are `stale`.

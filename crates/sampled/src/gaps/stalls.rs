@@ -1,12 +1,13 @@
 //! For how long each load can stand still after the changes of links.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use fabric_measure::samples::nearest_rank;
 use fabric_model::units::{Duration, Time};
 use fabric_records::Effect;
 
-use super::exposure::Risk;
+use super::drift::{Bins, BusyBins};
+use super::exposure::{AtChange, Risk};
 use crate::parts::Part;
 use crate::span::Span;
 use crate::survey::Operation;
@@ -26,11 +27,31 @@ pub(super) struct Hazard<'a> {
     /// How long the watchdog can take to break a cycle of pauses. It is zero if none can form.
     pub locked: Duration,
     /// The risks of the parts that have any. If they are not known, all traffic runs every risk.
-    pub risks: Option<&'a BTreeMap<Part, Risk>>,
-    /// For how many seconds a packet can be on one of the links, or queued for it.
-    pub residence: f32,
+    pub found: Option<&'a AtChange>,
+    pub residence: Residence,
     /// The parts that a window has seen waiting for a timeout.
     pub seen_waiting: BTreeSet<Part>,
+}
+
+/// For how many seconds a packet is on one of the links of a change, or queued for it.
+#[derive(Default)]
+pub(super) struct Residence {
+    /// That in each of the change's [`Bins`].
+    of_bins: Vec<f32>,
+    /// That at the change itself.
+    at_change: f32,
+}
+
+impl Residence {
+    /// It is at least the first of the `limits`, to which the sampled queues are added, and at most the second.
+    pub fn new(found: &AtChange, stale: Span, [least, most]: [f32; 2]) -> Self {
+        let (bins, sampled) = (Bins::around(stale), |bin| (least + found.waits.at(bin)).min(most));
+        // Other loads have their queues at other times with packets.
+        let usual = bins.drift(BusyBins::ALL, Duration::ZERO).mean(sampled);
+        let all = bins.of(Span { from: Time::ZERO, until: Time::NEVER });
+        let at_change = bins.of(Span::at(stale.from)).map(sampled).fold(usual, f32::max);
+        Self { of_bins: all.map(|bin| sampled(bin).max(usual)).collect(), at_change }
+    }
 }
 
 /// By how much some traffic can be earlier and later than in the fluid model, and in how many separate stalls.
@@ -54,7 +75,29 @@ impl Hazard<'_> {
             (own, ahead, loops) = (own + risk.timeouts, ahead.max(risk.ahead), loops + risk.loops);
             was_held |= risk.was_held;
         }
-        ([own.max(ahead) * self.residence, loops], was_held)
+        ([own.max(ahead) * self.residence.at_change, loops], was_held)
+    }
+
+    /// Returns the same chances for the parts that `are_own` and wait for other traffic, if earlier changes can have moved
+    /// them by a `delay`.
+    fn chances_after_drift(
+        &self,
+        found: &AtChange,
+        are_own: impl Fn(u32) -> bool,
+        delay: Delay,
+    ) -> [f32; 2] {
+        let busy = (0..).zip(&found.busy).filter(|it| are_own(it.0)).map(|it| *it.1);
+        let more = Duration::from_nanos(delay.longer_ns + delay.shorter_ns);
+        let drift =
+            Bins::around(self.stale).drift(busy.fold(BusyBins::default(), BusyBins::union), more);
+        let own = found.over_time.iter().filter(|it| are_own(it.0.tag));
+        own.fold([0.0; 2], |[timeouts, loops], (_, risk)| {
+            let lost = |bin| risk.timeouts.at(bin) * self.residence.of_bins[bin];
+            [
+                timeouts + drift.chance_of_any(lost),
+                loops + drift.chance_of_any(|it| risk.loops.at(it)),
+            ]
+        })
     }
 }
 
@@ -93,18 +136,22 @@ impl Tally {
 
 const CERTAIN: ([f32; 2], bool) = ([1.0; 2], true);
 
-/// Returns the delay of a load that waits for the parts that `are_own`, and whose longest timeout is `rto`.
+/// Returns the delay of a load that waits for the tags that `are_own`, and whose longest timeout is `rto`.
 pub(super) fn of_load(
     hazards: &[Hazard<'_>],
-    are_own: impl Fn(&Part) -> bool,
+    are_own: impl Fn(u32) -> bool,
     rto: Duration,
 ) -> Delay {
     let mut tally = Tally::default();
     for hazard in hazards {
-        let own = hazard.risks.map(|all| all.iter().filter(|it| are_own(it.0)).map(|it| it.1));
-        let mut found = own.map_or(CERTAIN, |it| hazard.chances(it));
-        found.0[0] += f32::from(hazard.seen_waiting.iter().any(&are_own));
-        tally.add(hazard, found, rto);
+        let ([timeouts, loops], was_held) = hazard.found.map_or(CERTAIN, |found| {
+            let own = found.risks.iter().filter(|it| are_own(it.0.tag)).map(|it| it.1);
+            let (punctual, was_held) = hazard.chances(own);
+            let others = hazard.chances_after_drift(found, &are_own, tally.delay);
+            ([0, 1].map(|kind| punctual[kind] + others[kind]), was_held)
+        });
+        let was_seen = hazard.seen_waiting.iter().any(|it| are_own(it.tag));
+        tally.add(hazard, ([timeouts + f32::from(was_seen), loops], was_held), rto);
     }
     tally.delay
 }
@@ -116,7 +163,7 @@ pub(super) fn of_operation(hazards: &[Hazard<'_>], operation: &Operation, rto: D
         // With packets the operation may last longer, and one stall may keep it until the next.
         let until: Time = span.until + span.length() + Duration::from_nanos(tally.delay.longer_ns);
         let is_met = hazard.span(rto).overlap(Span { until, ..span }) > Duration::ZERO;
-        let risk = hazard.risks.map(|all| all.get(&part));
+        let risk = hazard.found.map(|it| it.risks.get(&part));
         if is_met || risk.flatten().is_some() {
             let mut found = risk.map_or(CERTAIN, |it| hazard.chances(it.into_iter()));
             found.0[0] += f32::from(hazard.seen_waiting.contains(&part));
