@@ -18,7 +18,7 @@ use crate::loads::Loads;
 use crate::part::Part;
 use crate::samples::{is_maximum, nearest_rank};
 use crate::units::{Fairness, Nanos};
-use crate::{Metric, Provenance, Samples};
+use crate::{Figure, Metric, Provenance, Samples};
 
 pub(super) const FAIRNESS_METRICS: [Metric; 2] = [Metric::Fairness, Metric::FairnessMin];
 
@@ -27,6 +27,12 @@ const WRITE_METRICS: [Metric; 3] = [Metric::WriteP50, Metric::WriteP99, Metric::
 
 const SLOWDOWN_PERCENTILES: [(Metric, f64); 2] =
     [(Metric::SlowdownP50, 50.0), (Metric::SlowdownP99, 99.0)];
+
+/// Returns the percentiles that are the [neighbours](Provenance::neighbours) of the median of so many samples.
+fn around_median(count: usize) -> [f64; 2] {
+    let distance = (100.0 / count as f64).clamp(5.0, 49.0);
+    [50.0 - distance, 50.0 + distance]
+}
 
 /// Measures the figures that come from single messages, reads and iterations.
 pub(crate) fn of_messages<'a>(
@@ -45,10 +51,10 @@ pub(crate) fn of_messages<'a>(
         let mut source = group.part.source(&names, &host_groups.names);
         source.part = source.part.map(|name| format!("{name}, messages of {}", group.class));
         let percentiles = counts.percentiles(sorted);
-        offer_slowdowns(&mut worst, &percentiles, counts, &source);
+        offer_slowdowns(&mut worst, percentiles, counts, &source);
         if let Some(tag) = group.part.job_tag(&loads) {
             let source = Provenance { load: Some(tag.to_owned()), ..source };
-            worst.offer_again(|worst| offer_slowdowns(worst, &percentiles, counts, &source));
+            worst.offer_again(|worst| offer_slowdowns(worst, percentiles, counts, &source));
         }
     });
     offer_deliveries(&mut worst, groups, |part| [Some(&part.tag), None]);
@@ -68,35 +74,39 @@ impl DeliveryCounts {
         self.on_network.saturating_sub(self.undelivered) as usize
     }
 
-    /// The [`SLOWDOWN_PERCENTILES`] of the messages that finished, from the `sorted` slowdowns of all, each
-    /// with its count. The others are infinitely slow, and so come last.
-    fn percentiles(&self, sorted: impl Iterator<Item = (f64, u64)>) -> Vec<(Metric, f64, f64)> {
-        let ranks = SLOWDOWN_PERCENTILES.map(|(_, percent)| nearest_rank(percent, self.finished()));
-        let wanted = SLOWDOWN_PERCENTILES.into_iter().zip(ranks);
-        let mut wanted = wanted.filter(|&(_, rank)| rank <= self.finished()).peekable();
+    /// The median between its neighbours, and the 99th percentile, of the messages that finished. It is given the `sorted`
+    /// slowdowns of all, each with its count. The others are infinitely slow, and so come last.
+    fn percentiles(&self, sorted: impl Iterator<Item = (f64, u64)>) -> Option<[f64; 4]> {
+        let [below, above] = around_median(self.finished());
+        let ranks =
+            [below, 50.0, above, 99.0].map(|percent| nearest_rank(percent, self.finished()));
+        let mut wanted = ranks.into_iter().filter(|&rank| rank <= self.finished()).peekable();
         let (mut found, mut passed) = (Vec::new(), 0u64);
         for (figure, count) in sorted {
             passed = passed.saturating_add(count);
-            while let Some(((metric, percent), _)) = wanted.next_if(|&(_, it)| it as u64 <= passed)
-            {
-                found.push((metric, percent, figure));
+            while wanted.next_if(|&rank| rank as u64 <= passed).is_some() {
+                found.push(figure);
             }
         }
-        found
+        found.try_into().ok()
     }
 }
 
-/// Offers one group's `percentiles`, each a metric, its percent and its figure.
+/// Offers one group's [`percentiles`](DeliveryCounts::percentiles).
 fn offer_slowdowns(
     worst: &mut WorstLoads,
-    percentiles: &[(Metric, f64, f64)],
+    percentiles: Option<[f64; 4]>,
     counts: &DeliveryCounts,
     source: &Provenance,
 ) {
     let offer = |worst: &mut WorstLoads| {
-        for &(metric, percent, figure) in percentiles {
+        let Some([below, median, above, p99]) = percentiles else { return };
+        let figures = [(median, Some([below, above].map(Figure))), (p99, None)];
+        for ((metric, percent), (figure, neighbours)) in
+            SLOWDOWN_PERCENTILES.into_iter().zip(figures)
+        {
             let maximum_of = is_maximum(percent, counts.finished()).then_some(counts.on_network);
-            let with_count = || Provenance { maximum_of, ..source.clone() };
+            let with_count = || Provenance { maximum_of, neighbours, ..source.clone() };
             worst.offer_from(metric, source.load.as_deref(), figure, with_count);
         }
     };
@@ -249,7 +259,14 @@ fn offer_times(
         if let Some(time) = times.percentile(percent) {
             let is_in_disguise = percent < 100.0 && is_maximum(percent, count);
             let maximum_of = is_in_disguise.then_some(count as u64);
-            worst.offer(metric, Some(tag), time.0, maximum_of, || Some(name.to_owned()));
+            let around = around_median(count).map(|it| times.percentile(it).unwrap_or(time));
+            worst.offer_from(metric, Some(tag), time.0, || Provenance {
+                load: Some(tag.to_owned()),
+                part: Some(name.to_owned()),
+                maximum_of,
+                neighbours: (percent == 50.0).then(|| around.map(|it| Figure(it.0))),
+                ..Provenance::default()
+            });
         }
     }
 }

@@ -31,6 +31,7 @@ const FLUID_SHARE_ERROR: f64 = 0.3;
 /// rests on.
 pub fn apply(run: &Summary, measured: Metrics, sources: &mut Provenances) -> Metrics {
     if run.basis() == Engine::Packet {
+        sources.values_mut().for_each(|it| it.neighbours = None);
         return measured;
     }
     let sampled = |key: &MetricKey| run.sampling.as_ref()?.estimates.get(&key.to_string());
@@ -39,8 +40,15 @@ pub fn apply(run: &Summary, measured: Metrics, sources: &mut Provenances) -> Met
         let of_load = || Provenance { load: key.load.clone(), ..Provenance::default() };
         let source = sources.entry(key.clone()).or_insert_with(of_load);
         let tag = source.load.clone();
-        let subject =
-            Subject { metric: key.metric, tag: tag.as_deref(), fluid, all: &measured, run };
+        let neighbours = source.neighbours.map(|ends| ends.map(|it| it.0));
+        let subject = Subject {
+            metric: key.metric,
+            tag: tag.as_deref(),
+            fluid,
+            neighbours,
+            all: &measured,
+            run,
+        };
         let (ends, unlucky) = before_gaps(subject, sampled(key), source);
         intervals.insert(key, gaps::widen(ends, unlucky, key, source, &measured, run));
     }
@@ -104,16 +112,16 @@ fn before_gaps(
             None => (fluid_core(subject), 0.0, false),
         },
     };
-    let busy_ns = subject.busy_ns();
+    let load @ (busy_ns, duty) = (subject.busy_ns(), subject.duty());
     let of =
-        |engine| Width::of((engine, subject.metric_of_width()), busy_ns, run.estimation.as_deref());
+        |engine| Width::of((engine, subject.metric_of_width()), load, run.estimation.as_deref());
     let width = of(source.basis)
         .filter(|it| is_tested || !it.is_for_any_run())
         .or_else(|| of(Engine::Fluid));
     let has_luck = width.is_none_or(Width::is_for_any_run);
     let core = subject.core(figure, ends, has_luck).map(Figure);
     let evidence =
-        Evidence { core, network_share: subject.network_share(), spread, is_tested, busy_ns };
+        Evidence { core, network_share: subject.network_share(), spread, is_tested, busy_ns, duty };
     (source.evidence, source.confidence) = (Some(evidence), width.map(|it| it.confidence));
     let [low, high] = width.map_or([0.0, f64::INFINITY], |it| evidence.ends(it));
     // A peak is one moment's meeting of bursts, which need not meet with packets. Only a window can show that they do.
@@ -232,7 +240,7 @@ mod tests {
 
     #[test]
     fn the_interval_of_the_whole_run_reaches_as_far_as_that_of_a_load_that_had_no_window() {
-        let width = Width::of((Engine::Fluid, Metric::ReadP99), 0.0, None).unwrap();
+        let width = Width::of((Engine::Fluid, Metric::ReadP99), (0.0, 0.0), None).unwrap();
         let [low, high] = interval(Some(Estimation::default()));
         assert!(low == 9.0 && high > 11.0);
         assert!((high / 8.0 - (width.usual * width.reach).exp()).abs() < 1e-9);

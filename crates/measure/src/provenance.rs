@@ -33,6 +33,10 @@ pub struct Provenance {
     /// follow "because".
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unbounded: Option<String>,
+    /// If the figure is an estimate of a median, the fluid model's 45th and 55th percentile, or else the samples on each
+    /// side of it. They are far apart if half of the samples are slow, and a few then decide the median.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub neighbours: Option<[Figure; 2]>,
     /// The tag of the load that has this figure.
     pub load: Option<String>,
     /// If the figure is the worst of several, the job, load or port that has it, in words.

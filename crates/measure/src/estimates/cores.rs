@@ -17,6 +17,8 @@ pub(super) struct Subject<'a> {
     /// The load that has the figure, which for one of the whole run is the worst.
     pub tag: Option<&'a str>,
     pub fluid: f64,
+    /// See [`crate::Provenance::neighbours`].
+    pub neighbours: Option<[f64; 2]>,
     pub all: &'a Metrics,
     pub run: &'a Summary,
 }
@@ -77,6 +79,12 @@ impl<'a> Subject<'a> {
         share.filter(|it| it.is_normal()).map_or(1.0, |it| it.min(1.0))
     }
 
+    /// See [`super::Evidence::duty`].
+    pub fn duty(self) -> f64 {
+        let times = self.communication_ns().zip(self.sibling(Metric::IterationTime));
+        times.map(|(own, all)| own / all).filter(|it| it.is_finite()).unwrap_or_default()
+    }
+
     /// See [`super::Evidence::busy_ns`].
     pub fn busy_ns(self) -> f64 {
         let operations = self.loads().map(|it| it.operations).min().unwrap_or(1);
@@ -90,7 +98,12 @@ impl<'a> Subject<'a> {
     /// It `has_luck` unless its width was measured on halls, whose errors include theirs.
     pub fn core(self, figure: f64, ends: [f64; 2], has_luck: bool) -> [f64; 2] {
         // What a few windows have corrected may have been their own luck.
-        let luck = [Some([self.fluid; 2]), self.at_any_time(figure), self.with_skew(figure)];
+        let luck = [
+            Some([self.fluid; 2]),
+            self.neighbours,
+            self.at_any_time(figure),
+            self.with_skew(figure),
+        ];
         let luck = luck.map(|it| it.filter(|_| has_luck));
         let others = [self.with_waits(figure), self.on_any_critical_path()];
         let all = others.into_iter().chain(luck).flatten();
@@ -159,6 +172,6 @@ impl<'a> Subject<'a> {
 
 /// Returns the factor by which the fluid model may be off in the time of a large transfer, in any run.
 pub fn fluid_error_of_transfers() -> f64 {
-    let width = Width::of((Engine::Fluid, Metric::CollectiveTime), 0.0, None);
+    let width = Width::of((Engine::Fluid, Metric::CollectiveTime), (0.0, 0.0), None);
     width.map_or(f64::INFINITY, |it| libm::exp(it.usual * it.reach))
 }

@@ -27,6 +27,10 @@ pub struct Evidence {
     pub is_tested: bool,
     /// For how long the network was busy with what the figure measures. Luck evens out over a long time.
     pub busy_ns: f64,
+    /// The share of an iteration that its job spends on the network, or 0 if it is of no job. If collectives come back to back,
+    /// each inherits the queues, the rates and the skew of the last, and errors grow from one to the next.
+    #[serde(default)]
+    pub duty: f64,
 }
 
 /// One row of the table.
@@ -42,6 +46,8 @@ pub struct Width {
     pub least_hosts: u32,
     /// It is only for figures with at least this [`Evidence::busy_ns`].
     pub least_busy_ns: f64,
+    /// It is only for figures with at most this [`Evidence::duty`].
+    pub most_duty: f64,
     /// How many figures it was measured on.
     pub figures: usize,
     /// The share of such figures that its intervals hold.
@@ -91,14 +97,17 @@ impl Width {
     pub(super) fn among(
         table: &'static [Self],
         (engine, metric): (Engine, Metric),
-        busy_ns: f64,
+        (busy_ns, duty): (f64, f64),
         run: Option<&Estimation>,
     ) -> Option<&'static Self> {
         let is_for_run = |row: &Self| {
             let is_like = |run: &Estimation| {
                 run.hosts >= row.least_hosts && row.schemes.split(' ').any(|it| it == run.scheme)
             };
-            row.is_for_any_run() || (busy_ns >= row.least_busy_ns && run.is_some_and(is_like))
+            row.is_for_any_run()
+                || (busy_ns >= row.least_busy_ns
+                    && duty <= row.most_duty
+                    && run.is_some_and(is_like))
         };
         let rows = || table.iter().filter(|row| row.metric == metric && is_for_run(row));
         [engine, Engine::Fluid].into_iter().find_map(|it| rows().find(|row| row.engine == it))
@@ -122,10 +131,16 @@ mod tests {
 
     #[test]
     fn the_ends_of_an_interval_are_as_many_scales_from_the_core_as_its_width_says() {
-        let width = Width::of((Engine::Sampled, Metric::IterationTime), 0.0, None).unwrap();
+        let width = Width::of((Engine::Sampled, Metric::IterationTime), (0.0, 0.0), None).unwrap();
         let core = [90.0, 110.0].map(Figure);
-        let evidence =
-            Evidence { core, network_share: 0.2, spread: 0.05, is_tested: true, busy_ns: 0.0 };
+        let evidence = Evidence {
+            core,
+            network_share: 0.2,
+            spread: 0.05,
+            is_tested: true,
+            busy_ns: 0.0,
+            duty: 0.0,
+        };
         let [low, high] = evidence.ends(width).map(|it| evidence.error(it) / width.scale(evidence));
         assert!((low + width.reach).abs() < 1e-9 && (high - width.reach).abs() < 1e-9);
         assert_eq!(evidence.error(100.0), 0.0);
@@ -133,15 +148,16 @@ mod tests {
 
     #[test]
     fn only_a_figure_that_is_like_those_of_the_halls_gets_their_width() {
-        let is_of_halls = |hosts, scheme: &str, busy_ns| {
+        let is_of_halls = |hosts, scheme: &str, load| {
             let run = Estimation { hosts, scheme: scheme.to_owned(), ..Estimation::default() };
-            !Width::of((Engine::Sampled, Metric::ReadP99), busy_ns, Some(&run))
+            !Width::of((Engine::Sampled, Metric::BusBandwidth), load, Some(&run))
                 .unwrap()
                 .is_for_any_run()
         };
-        assert!(is_of_halls(16_384, "hpcc", 1e9));
-        assert!(!is_of_halls(32, "hpcc", 1e9));
-        assert!(!is_of_halls(16_384, "hpcc-pint", 1e9));
-        assert!(!is_of_halls(16_384, "hpcc", 1e4));
+        assert!(is_of_halls(16_384, "hpcc", (1e9, 0.1)));
+        assert!(!is_of_halls(32, "hpcc", (1e9, 0.1)));
+        assert!(!is_of_halls(16_384, "hpcc-pint", (1e9, 0.1)));
+        assert!(!is_of_halls(16_384, "hpcc", (1e4, 0.1)));
+        assert!(!is_of_halls(16_384, "hpcc", (1e9, 1.0)));
     }
 }

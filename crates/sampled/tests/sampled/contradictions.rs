@@ -505,3 +505,51 @@ fn the_pauses_of_a_solo_set_no_lower_end_unless_windows_have_them_too() {
         requirements.paused_share = 'under 20%'";
     assert_held("dcqcn", text, PausedShare);
 }
+
+/// Asserts that the fluid model's figure for a `metric` is within a `factor` of the packets'.
+#[track_caller]
+fn assert_near(scheme: &str, text: &str, metric: Metric, factor: f64) {
+    let [packets, fluid] =
+        [&[], FLUID].map(|it| run_under(scheme, text, it).metrics.get(metric).unwrap());
+    assert!((1.0 / factor..factor).contains(&(fluid / packets)), "{fluid} for {packets}");
+}
+
+#[test]
+fn a_deep_cut_under_hpcc_repaces_one_packet_and_not_a_whole_step() {
+    let text = "seed = 7001
+        servers = { count = 32, gpus = 8, gpu = 'b200' }
+        storage = { hosts = 32, attach = 'own-leaves' }
+        switch.preset = 'tomahawk-6'
+        fluid_steps = 'long'
+        topology = { kind = 'rail-optimised', oversubscription = 2, rate = '800Gbps', servers_per_leaf = 8, host_leaf.length = '10m', leaf_spine.length = '30m-80m' }
+        reads = [{ tag = 'loader', servers = 'storage', clients = 32, zipf = 0.8, fan_in = 32, bytes = '1024KiB', count = 100, within = '100ms' }]";
+    assert_near("hpcc", text, ReadMax, 1.3);
+}
+
+#[test]
+fn a_slow_receiver_grants_no_more_unasked_than_it_takes_in() {
+    let text = "topology = { kind = 'star', hosts = 4, rate = '400Gbps' }
+        reads = [{ servers = '1', clients = '0', bytes = '5MB' }]
+        nic.slow_receivers = [{ hosts = '0', rate = '10Gbps' }]";
+    assert_near("rccc", text, PeakQueue, 1.25);
+}
+
+#[test]
+fn the_median_slowdown_of_a_job_may_lie_between_its_slow_receivers_and_the_others() {
+    let text = "seed = 2270028
+        topology = { kind = 'multi-plane', rate = '200Gbps', servers_per_leaf = 8 }
+        servers = { count = 16, gpus = 2, nics = 1 }
+        storage = { hosts = 8, attach = 'shared-leaves' }
+        jobs = [{ ranks = '0-15', model = { parameters = 4e6, layers = 4, hidden = 512, sequence = 256 }, parallelism = { sharding = 'optimiser' }, compute = { forward = '10us' }, iterations = 1 }]
+        nic.slow_receivers = [{ hosts = '0-7', rate = '20Gbps' }]";
+    assert_held("swift", text, SlowdownP50);
+}
+
+#[test]
+fn all_to_alls_back_to_back_are_not_like_those_of_the_halls() {
+    let text = "seed = 2
+        servers = { count = 32, gpus = 8 }
+        topology = { kind = 'multi-plane', planes = 2, rate = '400Gbps', servers_per_leaf = 8, oversubscription = 2 }
+        training = [{ ranks = 64, placement = 'random', collective = 'all-to-all', bytes = '64MiB', iterations = 6 }]";
+    assert_held("dcqcn", text, BusBandwidth);
+}

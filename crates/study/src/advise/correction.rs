@@ -8,6 +8,9 @@ use fabric_records::Estimate;
 
 use crate::MeasuredRun;
 
+/// A run whose figure differs by more than this factor has other congestion, so its errors say nothing.
+const MAX_RATIO: f64 = 2.0;
+
 /// Returns a `fluid` run with the corrections and the intervals that the windows of a `similar` run
 /// gave. A figure that they did not correct is taken as it is.
 pub(super) fn corrected(fluid: &MeasuredRun, similar: Option<&MeasuredRun>) -> MeasuredRun {
@@ -35,6 +38,7 @@ fn moved(metric: Metric, known: &Estimate, fluid: f64) -> Option<[f64; 3]> {
         // The fluid model hardly sees drops, so it could never show that a change has cured them.
         Unit::Count => return None,
         Unit::Share => all.map(|it| (it + fluid - known.fluid).max(0.0)),
+        _ if fluid.max(known.fluid) > MAX_RATIO * fluid.min(known.fluid) => return None,
         _ => all.map(|it| it * (fluid / known.fluid)),
     };
     (moved[0].is_finite() && !moved.iter().any(|it| it.is_nan())).then_some(moved)
@@ -64,5 +68,7 @@ mod tests {
         let passes = |ms, similar| goal.evaluate([&corrected(&with_read(ms), similar)]).passes;
         assert!(passes(8.0, None));
         assert_eq!([8.0, 6.5, 5.5].map(|ms| passes(ms, Some(&sampled))), [false, false, true]);
+        let unlike = corrected(&with_read(2.0), Some(&sampled));
+        assert_eq!(unlike.metrics.get(Metric::ReadP99), Some(2e6));
     }
 }

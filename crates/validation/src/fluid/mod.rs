@@ -86,7 +86,6 @@ pub struct Comparison {
     pub full_coverage: Option<Estimate>,
     /// What one more packet run says, which shows how small an error can be. The corpus has none.
     pub further_packet_run: Option<Estimate>,
-    #[serde(skip)]
     limits: Vec<f64>,
 }
 

@@ -199,6 +199,7 @@ fn row_of_halls(all: &[&Observation]) -> Option<Width> {
         schemes: Vec::from_iter(schemes).join(" "),
         least_hosts: all.iter().map(|it| it.hosts).min()?,
         least_busy_ns: all.iter().map(|it| it.evidence.busy_ns).reduce(f64::min)?.floor(),
+        most_duty: rounded_up(all.iter().map(|it| it.evidence.duty).reduce(f64::max)?),
         ..row(all, IN_HALLS, quantile)?
     })
 }
@@ -217,6 +218,7 @@ fn row(all: &[&Observation], confidence: f64, reach: fn(&[f64], f64) -> f64) -> 
             schemes: String::new(),
             least_hosts: 0,
             least_busy_ns: 0.0,
+            most_duty: f64::INFINITY,
             figures: all.len(),
             confidence,
             usual: rounded_up(mean.max(f64::MIN_POSITIVE)),
@@ -277,6 +279,7 @@ mod tests {
                     spread: 0.0,
                     is_tested: true,
                     busy_ns: 1e6,
+                    duty: 0.0,
                 },
                 has_gap: false,
                 packets: vec![if scenario.is_multiple_of(2) { error } else { -error }.exp()],
