@@ -35,6 +35,7 @@ INCAST = {
     "switch": {"queue_limit": "200kB"},
     "reads": [{"servers": 8, "clients": 1, "bytes": "256KiB"}],
 }
+SAMPLED = {"coverage": "50%", "set": {"max_exact_work": 0}}
 QPS = {"nic.qps": [1, 2]}
 ENDLESS = {"reads.0.bytes": "1GB", "reads.0.count": 1000}
 
@@ -106,7 +107,7 @@ def test_python_values_mean_what_the_flags_do():
     assert (ours.runs[0].dir / "scenario.toml").read_text() == Path("o/dctcp/seed-4/scenario.toml").read_text()
 
 
-@pytest.mark.parametrize(("options", "basis"), [({"engine": "fluid"}, "fluid"), ({"coverage": "50%"}, "sampled")])
+@pytest.mark.parametrize(("options", "basis"), [({"engine": "fluid"}, "fluid"), (SAMPLED, "sampled")])
 def test_estimates_have_their_basis_and_intervals_in_runs_and_sweeps(options, basis):
     run = fb.run("incast.toml", "dcqcn", **options).metrics.iloc[0]
     swept = fb.sweep("incast.toml", schemes="dcqcn", vary={"nic.qps": [1, 2]}, **options).metrics.iloc[0]

@@ -3,6 +3,7 @@
 
 use std::fs;
 use std::io;
+use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 
 use fabric_durable::{AtomicFile, STAGING_PREFIX, sync_together};
@@ -137,19 +138,23 @@ impl RunWriter {
     /// Makes the tables durable, and only then replaces the summary, which may still say
     /// `incomplete`.
     pub fn finish(self, summary: &Summary) -> Result<(), Error> {
-        self.finish_with(summary.clone(), |run| Ok::<_, Error>(run.summary)).map(drop)
+        self.finish_with(summary.clone(), |run| Ok::<_, Error>(Some(run.summary))).map(drop)
     }
 
     /// Does as [`Self::finish`] with the summary that `conclude` returns. That is given the run with
     /// the `summary` so far, and can read its tables. On disk the run says `incomplete` until then. If it finds that an
     /// invariant was violated, the tables are emptied.
+    ///
+    /// If it returns no summary, the run is not finished, and the writer comes back with empty tables.
     pub fn finish_with<E: From<Error>>(
         mut self,
         summary: Summary,
-        conclude: impl FnOnce(Run) -> Result<Summary, E>,
-    ) -> Result<Summary, E> {
+        conclude: impl FnOnce(Run) -> Result<Option<Summary>, E>,
+    ) -> Result<ControlFlow<Summary, Self>, E> {
         let mut files = self.tables.close()?;
-        let summary = conclude(Run::being_finished(&self.dir, summary)?)?;
+        let Some(summary) = conclude(Run::being_finished(&self.dir, summary)?)? else {
+            return Ok(ControlFlow::Continue(Self { tables: empty_tables(&self.dir)?, ..self }));
+        };
         if summary.reason.as_deref() == Some(Summary::INVARIANT_VIOLATED) {
             files = empty_tables(&self.dir)?.close()?;
         }
@@ -162,7 +167,7 @@ impl RunWriter {
         let others = [self.dir.clone(), staged.staged_path().to_owned()];
         sync_together(&Vec::from_iter(tables.chain(others))).writing(&self.dir)?;
         staged.commit().writing(&path)?;
-        Ok(summary)
+        Ok(ControlFlow::Break(summary))
     }
 }
 

@@ -71,6 +71,11 @@ impl Budget {
         })
     }
 
+    /// Returns the work of a packet run.
+    pub fn work(self) -> f64 {
+        self.transmissions * self.work_per_transmission
+    }
+
     /// Returns the work of a window that has so many `transmissions` of data packets.
     pub fn work_of_window(self, transmissions: f64) -> f64 {
         self.fixed_work + transmissions * self.work_per_transmission

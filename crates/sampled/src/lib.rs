@@ -14,6 +14,7 @@
 //! 5. If a requirement's interval holds its limit, steps 2 to 4 are done once more for that requirement.
 //!    Lossy drops in a window, and a few reads that are still unsure, are checked from the start of the run, if that is cheap.
 //! 6. The `gaps` say what packets can do that neither the pass nor the windows rule out. A fluid run has them too.
+//! 7. If it is still unsure whether the run passes, an `exact` run replaces it, if that is not too much work.
 //!
 //! A run with `full_coverage` has long spans in place of windows, and takes all its tables from them.
 //!
@@ -27,6 +28,7 @@ mod cost;
 mod early;
 mod effort;
 mod error;
+mod exact;
 mod fluid_pass;
 mod full_coverage;
 mod gaps;

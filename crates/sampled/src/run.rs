@@ -1,5 +1,6 @@
 //! One run into one folder, under whichever engine its settings name.
 
+use std::ops::ControlFlow;
 use std::time::Instant;
 
 use fabric_engine::{
@@ -11,7 +12,7 @@ use fabric_measure::{Loads, Metric, MetricKey, Metrics, Provenances, Requirement
 use fabric_model::Experiment;
 use fabric_model::settings::Engine;
 use fabric_model::units::{Duration, Time};
-use fabric_records::{Effect, Estimation, Records, Run, Summary};
+use fabric_records::{Effect, Estimation, Records, Run, RunWriter, Summary};
 
 use crate::budget::Budget;
 use crate::choice::Chooser;
@@ -34,6 +35,9 @@ const SHARE_FOR_UNSURE: f64 = 0.5;
 
 /// More windows than this are rarely under way at once.
 const MAX_USEFUL_THREADS: usize = 256;
+
+/// The summary of an estimate that stands, or else the writer of its folder, with empty tables.
+type Estimated = Result<ControlFlow<Summary, RunWriter>, Error>;
 
 /// What is simulated, and with what means.
 pub struct Simulation<'a> {
@@ -111,8 +115,20 @@ pub fn run_as_large(simulation: &Simulation<'_>, output: RunOutput) -> Result<Su
 }
 
 impl Simulation<'_> {
+    /// Makes an estimate, and then a packet run if that is needed.
+    fn estimate(&self, budget: Option<Budget>, output: RunOutput) -> Result<Summary, Error> {
+        if self.has_begun_exact_run() {
+            return self.exact_run(output);
+        }
+        let summary = output.summary.clone();
+        match self.pass_and_windows(budget, output)? {
+            ControlFlow::Break(summary) => Ok(summary),
+            ControlFlow::Continue(writer) => self.exact_run(RunOutput { writer, summary }),
+        }
+    }
+
     /// Does the fluid pass, and then the windows if there is a `budget` for them.
-    fn estimate(&self, budget: Option<Budget>, mut output: RunOutput) -> Result<Summary, Error> {
+    fn pass_and_windows(&self, budget: Option<Budget>, mut output: RunOutput) -> Estimated {
         let Self { experiment, checkpoints, .. } = *self;
         // The fluid model records no paths, so they are traced from the hash.
         output.summary.path_records = None;
@@ -133,7 +149,7 @@ impl Simulation<'_> {
         })
     }
 
-    fn record(&self, mut pass: FluidPass<'_, '_>, mut output: RunOutput) -> Result<Summary, Error> {
+    fn record(&self, mut pass: FluidPass<'_, '_>, mut output: RunOutput) -> Estimated {
         let (started, Self { experiment, checkpoints, .. }) = (Instant::now(), self);
         let cores = pass.sampler.cores.cores();
         pass.sampler.cores.expect(pass.effort.seconds());
@@ -174,17 +190,19 @@ impl Simulation<'_> {
                 if let Some(notes) = notes {
                     let mut run = run;
                     run.summary = summary.clone();
-                    summary = with_windows(
-                        summary,
-                        initial,
-                        self.sample(run, (notes, evidence), &solos, sampler, stages),
-                    )?;
+                    let windows =
+                        self.sample(run.clone(), (notes, evidence), &solos, sampler, stages);
+                    summary = with_windows(summary, initial, windows)?;
+                    run.summary = summary.clone();
+                    if self.needs_exact_run(&run, notes.budget)? {
+                        return Ok(None);
+                    }
                 }
             }
             summary.wall_seconds += started.elapsed().as_secs_f64();
             summary.placement =
                 fabric_measure::phrases::counted(sampler.most_cores as u64, "thread");
-            Ok(summary)
+            Ok(Some(summary))
         })
     }
 

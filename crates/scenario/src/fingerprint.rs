@@ -13,7 +13,7 @@ use crate::keys::keys_of;
 const PER_RUN: [&str; 3] = ["seed", "schemes", "requirements"];
 
 /// The settings that say how a run is simulated, and not what.
-const METHOD: [&str; 5] = ["engine", "coverage", "span", "fluid_steps", "until"];
+const METHOD: [&str; 6] = ["engine", "coverage", "span", "max_exact_work", "fluid_steps", "until"];
 
 /// The hashes of the parts of a resolved scenario. None has its seed or its requirements.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -103,6 +103,7 @@ fn what_an_engine_cannot_do_is_refused_before_a_run_begins() {
     for (flags, problem) in [
         ("--coverage 0%", "is not a coverage"),
         ("--set coverage=120%", "is not a coverage"),
+        ("--set max_exact_work=-1", "at least 0"),
         ("--engine flow", "sampled"),
         ("--engine fluid --processes 2", "only the packet engine"),
     ] {
@@ -152,16 +153,32 @@ fn the_export_of_a_fluid_run_says_that_its_slices_have_no_rows() {
 #[test]
 fn the_verdict_names_the_setting_that_makes_an_estimate_unsure() {
     let test_dir = TestDir::with_scenario(SCENARIO);
-    let flags = "--coverage 30% --set nic.repace=false";
+    let flags = "--coverage 30% --set nic.repace=false --set max_exact_work=0";
     let ended = test_dir.call(&format!("run scenario.toml {flags} --out o")).exits(0);
     ended.prints("nic.repace`").prints("--engine packet");
     assert_eq!(judged(&test_dir, "read_p99"), ["unsure", "sampled"]);
 }
 
 #[test]
+fn an_unsure_run_goes_on_until_it_has_the_figures_and_the_promises_of_packets() {
+    let test_dir = TestDir::with_scenario(SCENARIO);
+    let run = "run scenario.toml --scheme dcqcn,hpcc --set nic.repace=false --threads 3";
+    test_dir.call(&format!("{run} --coverage 30% --out o")).exits(0);
+    test_dir.call(&format!("{run} --out packets")).exits(0);
+    assert_eq!(judged(&test_dir, "read_p99"), ["pass", "packet"]);
+    for scheme in ["dcqcn", "hpcc"] {
+        let [own, exact] = ["o", "packets"].map(|it| test_dir.run_folder(it, scheme, 1).digest());
+        assert_eq!(own, exact);
+    }
+    test_dir.call("check o").exits(0).prints("2 kept every promise");
+    test_dir.call(&format!("{run} --coverage 30% --out o --resume")).exits(0);
+}
+
+#[test]
 fn an_unsure_verdict_offers_packet_runs_of_only_the_best_two_schemes_with_their_time() {
     let test_dir = TestDir::with_scenario(SCENARIO);
-    let flags = "--scheme dcqcn,hpcc,swift,dctcp --coverage 30% --set nic.repace=false --json";
+    let flags = "--scheme dcqcn,hpcc,swift,dctcp --coverage 30% --set nic.repace=false \
+                 --set max_exact_work=1000 --json";
     let printed = test_dir.call(&format!("run scenario.toml {flags} --out o")).exits(0).stdout;
     let json: serde_json::Value = serde_json::from_str(&printed).unwrap();
     let [purpose, command] = ["purpose", "command"].map(|it| json["next"][it].as_str().unwrap());

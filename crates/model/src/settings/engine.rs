@@ -40,6 +40,19 @@ pub enum FluidSteps {
     Long,
 }
 
+/// The most work that a sampled run spends on a packet run of itself, in link transmissions.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(transparent)]
+#[schemars(inline)]
+pub struct MaxExactWork(pub f64);
+
+impl Default for MaxExactWork {
+    /// This takes one core about half an hour, so 32 cores do twelve such runs in under 20 minutes.
+    fn default() -> Self {
+        Self(20e9)
+    }
+}
+
 /// The share of a sampled run's traffic that gets packets.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 #[serde(remote = "Self")]

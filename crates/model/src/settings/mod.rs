@@ -32,7 +32,7 @@ use serde::{Deserialize, Serialize};
 pub use ack_every::AckEvery;
 pub use cbfc::CbfcSettings;
 pub use ecn::{EcnAtRate, EcnSettings};
-pub use engine::{Coverage, Engine, FluidSteps};
+pub use engine::{Coverage, Engine, FluidSteps, MaxExactWork};
 pub use fast_cnp::FastCnpSettings;
 pub use headroom::Headroom;
 pub(crate) use headroom::{
@@ -80,6 +80,9 @@ pub struct Settings {
     /// How long each span of packets is at full coverage. Shorter spans can use more machines, and inherit more of the
     /// fluid model's errors. By default it is 20 ms, or longer if that has little traffic.
     pub span: Option<Duration>,
+    /// A sampled run that may or may not meet its requirements is done again with every packet, if that
+    /// takes at most so many link transmissions. A message counts as 30. With 0, the estimate always stands.
+    pub max_exact_work: MaxExactWork,
     /// How long the steps of the fluid model are, under the fluid and the sampled engine.
     pub fluid_steps: FluidSteps,
     /// The simulated time at which a run stops, if its load has not ended by then. Such a run is
@@ -290,6 +293,8 @@ impl Settings {
         if let Some(span) = self.span {
             require_positive(span, "span")?;
         }
+        let is_a_count = (0.0..f64::INFINITY).contains(&self.max_exact_work.0);
+        require(is_a_count, "max_exact_work", "a finite number that is at least 0")?;
         if let Some(until) = self.until {
             require_positive(until, "until")?;
         }

@@ -23,6 +23,7 @@ pub(super) fn find(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
         engine: _,
         coverage: _,
         span: _,
+        max_exact_work: _,
         fluid_steps: _,
         until: _,
         records: _,

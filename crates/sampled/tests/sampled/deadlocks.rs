@@ -22,7 +22,7 @@ fn windows_do_not_count_the_deadlock_of_a_later_fault() {
     let request = Request {
         text: Some(LATE_DEADLOCK.to_owned()),
         schemes: vec!["dcqcn".into()],
-        sets: vec!["engine=sampled".into(), "coverage=10%".into()],
+        sets: crate::for_estimates(crate::gaps::SAMPLED),
         ..Request::default()
     };
     let outcome = run_scenario(&Scenario::load(&request).unwrap(), "dcqcn", &Means::default());

@@ -4,12 +4,14 @@
 //! switches differ by 1 ns. The case lists the engines for which that is false. It fails if the claim is true for one of
 //! those, so that the engine is taken off the list, and also if the claim is false for any other.
 //!
+//! Where the sampled engine is listed, a run that has a limit near the packets' figure must go on until it has that figure.
+//!
 //! The cases are those of journals 600, 721, 960 and 967; see `journal/962-expected-failures-of-the-estimates.md`.
 
 use std::path::Path;
 
-use fabric_measure::Better;
 use fabric_measure::Metric::{self, *};
+use fabric_measure::{Better, Unit};
 use fabric_records::Engine::{self, Fluid, Sampled};
 use fabric_scenario::{Request, Scenario};
 
@@ -18,7 +20,7 @@ use crate::runs::{Means, Outcome, run_scenario};
 
 fn run(name: &str, sets: &[&str]) -> Outcome {
     let file = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/far_off/{name}.toml"));
-    let sets = sets.iter().map(|&set| set.to_owned()).collect();
+    let sets = crate::for_estimates(sets);
     let request = Request { scenario: Some(file), sets, ..Request::default() };
     let scenario = Scenario::load(&request).unwrap();
     run_scenario(&scenario, &scenario.labels()[0], &Means::default())
@@ -46,6 +48,23 @@ fn check(name: &str, metric: Metric, wrong: &[Engine]) {
             }
             false => assert!(holds, "{told}"),
         }
+    }
+    if wrong.contains(&Sampled) {
+        let limit = format!("requirements.{metric}={}", limit_at(packets[1], metric));
+        let decided = run(name, &[SAMPLED, &["max_exact_work=20e9", &limit]].concat());
+        let (figure, source) = (decided.metrics.get(metric), decided.sources.get(&metric.into()));
+        assert_eq!((figure, source.and_then(|it| it.interval)), (Some(packets[1]), None));
+    }
+}
+
+/// Returns a limit that is near this `figure`.
+fn limit_at(figure: f64, metric: Metric) -> String {
+    let word = if metric.better() == Better::Lower { "under" } else { "over" };
+    match metric.unit() {
+        Unit::Share => format!("{word} {}%", 100.0 * figure + 1.0),
+        Unit::GigabytesPerSecond => format!("{word} {figure}GB/s"),
+        Unit::Nanoseconds => format!("{word} {}ns", figure.ceil()),
+        _ => format!("{word} {}", figure.ceil() + 1.0),
     }
 }
 

@@ -14,7 +14,7 @@ pub fn run(text: &str, sets: &[&str]) -> Outcome {
 }
 
 pub fn run_under(scheme: &str, text: &str, sets: &[&str]) -> Outcome {
-    let sets = sets.iter().map(|&set| set.to_owned()).collect();
+    let sets = crate::for_estimates(sets);
     let request = Request {
         text: Some(text.to_owned()),
         schemes: vec![scheme.into()],

@@ -2,6 +2,7 @@
 
 mod contradictions;
 mod deadlocks;
+mod exact;
 mod far_off;
 mod faults;
 mod figures;
@@ -26,8 +27,13 @@ reads = [{ servers = 16, clients = 2, placement = "spread", bytes = "256KiB", co
 background = [{ hosts = 6, placement = "spread", bytes = "256KiB", load = 0.2, duration = "20ms" }]
 "#;
 
+/// Returns these `sets`, after one that lets an unsure estimate stand. The tests are of estimates, unless they say otherwise.
+fn for_estimates(sets: &[&str]) -> Vec<String> {
+    ["max_exact_work=0"].iter().chain(sets).map(|&set| set.to_owned()).collect()
+}
+
 fn scenario(scheme: &str, sets: &[&str]) -> Scenario {
-    let sets = sets.iter().map(|&set| set.to_owned()).collect();
+    let sets = for_estimates(sets);
     let (text, schemes) = (Some(TENANTS.to_owned()), vec![scheme.to_owned()]);
     Scenario::load(&Request { text, schemes, sets, ..Request::default() }).unwrap()
 }

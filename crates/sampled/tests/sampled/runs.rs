@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use fabric_engine::{CheckpointFolder, Checkpoints, Placement, RunControl, RunOutput};
+use fabric_engine::{CheckpointFolder, Checkpoints, Observer, Placement, RunControl, RunOutput};
 use fabric_measure::{Metric, Metrics, Provenances, Setup};
 use fabric_model::Experiment;
 use fabric_records::{Engine, Records, Run, RunWriter, Sampling, Summary};
@@ -21,6 +21,9 @@ pub struct Means<'a> {
     pub executor: Option<&'a dyn WindowExecutor>,
     /// The run is cancelled when it reports this much progress.
     pub stop_at: Option<f64>,
+    pub observer: Option<&'a dyn Observer>,
+    /// The run's cancellation, if another has to set that.
+    pub should_stop: Option<&'a AtomicBool>,
 }
 
 pub struct Outcome {
@@ -47,7 +50,8 @@ pub fn run_scenario(scenario: &Scenario, scheme: &str, means: &Means<'_>) -> Out
         (scenario.build(scheme, scenario.seed()).unwrap(), folder.path().join("run"));
     let summary = fabric_engine::initial_summary(&experiment, "test", scheme);
     let output = RunOutput { writer: RunWriter::create(&dir, &summary, "").unwrap(), summary };
-    let should_stop = &AtomicBool::new(false);
+    let own = AtomicBool::new(false);
+    let should_stop = means.should_stop.unwrap_or(&own);
     let on_progress = &|share| {
         should_stop.fetch_or(means.stop_at.is_some_and(|it| share >= it), Ordering::Relaxed);
     };
@@ -58,7 +62,7 @@ pub fn run_scenario(scenario: &Scenario, scheme: &str, means: &Means<'_>) -> Out
         control: &RunControl { on_progress, should_stop },
         checkpoints: means.checkpoints,
         executor: means.executor,
-        observer: None,
+        observer: means.observer,
     };
     let summary = fabric_sampled::run(&simulation, output).unwrap();
     let run = Run::open(&dir).unwrap();

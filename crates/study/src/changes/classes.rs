@@ -33,7 +33,8 @@ const CLASSES: &[(KeyClass, &str, &str)] = &[
     (
         KeyClass::Bookkeeping,
         "",
-        "name include seed seeds stop_at_miss advise prices records engine coverage span fluid_steps",
+        "name include seed seeds stop_at_miss advise prices records engine coverage span fluid_steps \
+         max_exact_work",
     ),
     (KeyClass::Requirement, "", "requirements"),
     (KeyClass::Load, "", "failures faults fault_file load_scale random_faults until"),

@@ -35,7 +35,8 @@ impl Variant {
     /// A fluid run, a sampled run, and one that is sampled as a very large run is.
     pub fn estimates(coverage: &str) -> [Self; 3] {
         let fluid = vec!["engine=fluid".to_owned()];
-        let sampled = vec!["engine=sampled".to_owned(), format!("coverage={coverage}")];
+        let sampled = ["engine=sampled", &format!("coverage={coverage}"), "max_exact_work=0"];
+        let sampled = sampled.map(str::to_owned).to_vec();
         let large = [sampled.clone(), vec!["fluid_steps=long".to_owned()]].concat();
         [
             Self { name: "fluid".to_owned(), sets: fluid, simulate: ScratchRun::new },

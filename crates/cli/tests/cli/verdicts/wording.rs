@@ -89,7 +89,7 @@ fn json_has_the_engine_and_the_interval_of_each_estimate() {
 fn what_a_sampled_report_draws_from_the_fluid_model_says_so_and_each_victims_share_is_named() {
     let test_dir = TestDir::new();
     test_dir
-        .call("run victim --scheme dcqcn --seeds 1 --coverage 10% --threads 2 --out o")
+        .call("run victim --scheme dcqcn --seeds 1 --coverage 10% --set max_exact_work=0 --threads 2 --out o")
         .exits(0);
     let report = page(&test_dir, "o");
     for section in ["pauses", "queues"] {

@@ -1,0 +1,84 @@
+//! A sampled run that ends unsure goes on with every packet.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::Duration;
+
+use fabric_engine::{CheckpointFolder, Checkpoints, Observer};
+use fabric_model::record::Record;
+use fabric_model::units::Time;
+use fabric_records::Engine;
+
+use crate::runs::{Means, Outcome, run};
+
+const GOES_ON: [&str; 3] = ["engine=sampled", "coverage=10%", "max_exact_work=20e9"];
+
+/// The fluid model ignores this setting, so no time has a bound.
+const GAP: &str = "nic.repace=false";
+
+fn run_with(sets: &[&str], means: &Means<'_>) -> Outcome {
+    run(&[&GOES_ON, sets].concat(), means)
+}
+
+#[test]
+fn an_unsure_run_becomes_the_packet_run() {
+    let [sampled, packets] = [run_with(&[GAP], &Means::default()), run(&[GAP], &Means::default())];
+    assert_eq!(sampled.summary.basis(), Engine::Packet);
+    assert_eq!(sampled.summary.digest, packets.summary.digest);
+    assert_eq!((sampled.metrics, sampled.sources), (packets.metrics, packets.sources));
+}
+
+#[test]
+fn an_estimate_stands_if_it_is_sure_or_surely_fails_or_packets_are_too_much_work() {
+    for sets in [
+        &[][..],
+        &["requirements.peak_queue=under 1B", "requirements.last_delivery=under 20ms"],
+        &[GAP, "max_exact_work=1e5"],
+    ] {
+        assert_eq!(run_with(sets, &Means::default()).summary.basis(), Engine::Sampled, "{sets:?}");
+    }
+    let only_unsure = run_with(&["requirements.last_delivery=under 20ms"], &Means::default());
+    assert_eq!(only_unsure.summary.basis(), Engine::Packet);
+}
+
+/// Cancels a run 5 ms into its second simulation.
+#[derive(Default)]
+struct Canceller {
+    simulations: AtomicUsize,
+    should_stop: AtomicBool,
+}
+
+impl Observer for Canceller {
+    fn restart(&self) {
+        self.simulations.fetch_add(1, Relaxed);
+    }
+
+    fn reach(&self, now: Time) {
+        let is_due = self.simulations.load(Relaxed) == 2 && now.as_nanos() >= 5_000_000;
+        self.should_stop.fetch_or(is_due, Relaxed);
+    }
+
+    fn observe(&self, _: &[&[Record]]) {}
+
+    fn save(&self) -> Vec<u8> {
+        Vec::new()
+    }
+
+    fn restore(&self, _: &[u8]) {}
+}
+
+#[test]
+fn a_run_that_is_stopped_in_its_packet_run_resumes_there_without_another_estimate() {
+    let (folder, [first, second]) = (tempfile::tempdir().unwrap(), <[Canceller; 2]>::default());
+    let (store, interval) = (&CheckpointFolder::of(folder.path()), Some(Duration::from_secs(3600)));
+    let checkpoints = Some(Checkpoints { store, key: "test", interval });
+    let [stopped, resumed] = [&first, &second].map(|it| {
+        let should_stop = Some(&it.should_stop);
+        let means = Means { checkpoints, observer: Some(it), should_stop, ..Means::default() };
+        run_with(&[GAP], &means).summary
+    });
+    assert!(stopped.can_resume() && stopped.sampling.is_none());
+    assert!(resumed.resumed_from_ns >= Some(5_000_000));
+    assert_eq!(second.simulations.into_inner(), 1);
+    assert_eq!(resumed.digest, run(&[GAP], &Means::default()).summary.digest);
+}
