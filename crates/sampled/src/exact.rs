@@ -14,10 +14,10 @@ use crate::window::setup_of;
 use crate::{Error, Simulation};
 
 impl Simulation<'_> {
-    /// Returns whether the sampled `run` is to be replaced by a packet run. One that had all its packets would gain nothing.
+    /// Returns whether the sampled `run` is to be replaced by a packet run.
     pub(crate) fn needs_exact_run(&self, run: &Run, budget: Budget) -> Result<bool, Error> {
         let is_affordable = budget.work() <= self.experiment.fabric.settings.max_exact_work.0;
-        if !is_affordable || budget.asked >= 1.0 || run.summary.status != Status::Finished {
+        if !is_affordable || run.summary.status != Status::Finished {
             return Ok(false);
         }
         let setup = setup_of(self.experiment, self.requirements.to_vec());

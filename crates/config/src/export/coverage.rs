@@ -345,7 +345,10 @@ impl Facts<'_> {
     }
 
     fn setting(&self, key: &str) -> Option<Outcome> {
-        if matches!(key, "engine" | "coverage" | "span" | "max_exact_work" | "fluid_steps" | "until") {
+        if matches!(
+            key,
+            "engine" | "coverage" | "span" | "max_exact_work" | "fluid_steps" | "until"
+        ) {
             return Some(UNUSED);
         }
         let (table, rest) = key.split_once('.')?;

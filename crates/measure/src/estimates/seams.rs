@@ -54,13 +54,18 @@ pub(super) fn interval(subject: Subject<'_>, seams: &[Seam], source: &mut Proven
         is_tested: true,
         // A row of halls needs a busy time, which a share of background traffic has too.
         busy_ns: subject.busy_ns().max(offset),
+        duty: subject.duty(),
     };
     let lengths =
         seams.iter().rev().skip(1).tuple_windows().map(|(b, a)| b.at_ns.abs_diff(a.at_ns));
     let is_usual = lengths.chain([seams[0].at_ns]).all(|it| it >= DEFAULT_SPAN_NS);
     let like = run.estimation.as_deref().filter(|_| is_usual);
-    let width =
-        Width::among(&WIDTHS, (Engine::Sampled, subject.metric_of_width()), evidence.busy_ns, like);
+    let width = Width::among(
+        &WIDTHS,
+        (Engine::Sampled, subject.metric_of_width()),
+        (evidence.busy_ns, evidence.duty),
+        like,
+    );
     (source.evidence, source.confidence) = (Some(evidence), width.map(|it| it.confidence));
     let [low, high] =
         width.map_or([0.0, f64::INFINITY], |it| evidence.ends(it).map(|end| end - offset));

@@ -47,6 +47,7 @@ pub struct Width {
     /// It is only for figures with at least this [`Evidence::busy_ns`].
     pub least_busy_ns: f64,
     /// It is only for figures with at most this [`Evidence::duty`].
+    #[serde(default = "any_duty")]
     pub most_duty: f64,
     /// How many figures it was measured on.
     pub figures: usize,
@@ -58,6 +59,10 @@ pub struct Width {
     pub weight_of_spread: f64,
     /// How many scales an interval reaches beyond the core, each way.
     pub reach: f64,
+}
+
+fn any_duty() -> f64 {
+    f64::INFINITY
 }
 
 impl Evidence {
@@ -87,10 +92,10 @@ impl Width {
     /// Returns the first row that is for such a figure. Those of the fluid engine stand in for any that were not measured.
     pub(super) fn of(
         figure: (Engine, Metric),
-        busy_ns: f64,
+        load: (f64, f64),
         run: Option<&Estimation>,
     ) -> Option<&'static Self> {
-        Self::among(&WIDTHS, figure, busy_ns, run)
+        Self::among(&WIDTHS, figure, load, run)
     }
 
     /// Does as [`Self::of`] with another `table`.

@@ -12,7 +12,8 @@ use fabric_model::settings::{NcclSettings, Settings};
 use super::differences::flatten;
 
 /// These say how a run is simulated and recorded, and nothing about the fabric.
-const OF_THE_RUN: [&str; 7] = ["engine", "coverage", "span", "max_exact_work", "fluid_steps", "until", "records."];
+const OF_THE_RUN: [&str; 7] =
+    ["engine", "coverage", "span", "max_exact_work", "fluid_steps", "until", "records."];
 /// A preset stands for these keys of its table.
 const OF_A_CHIP: [&str; 5] = ["capacity", "cell", "latency", "slices", "xon_offset_counts"];
 const MAX_LISTED: usize = 12;
