@@ -49,6 +49,9 @@ pub struct Width {
     /// It is only for figures with at most this [`Evidence::duty`].
     #[serde(default = "any_duty")]
     pub most_duty: f64,
+    /// If there is one, it is only for runs whose fluid steps are at most so long.
+    #[serde(default)]
+    pub most_step_ns: Option<u64>,
     /// How many figures it was measured on.
     pub figures: usize,
     /// The share of such figures that its intervals hold.
@@ -114,7 +117,11 @@ impl Width {
                     && duty <= row.most_duty
                     && run.is_some_and(is_like))
         };
-        let rows = || table.iter().filter(|row| row.metric == metric && is_for_run(row));
+        let is_for_steps = |row: &Self| {
+            row.most_step_ns.is_none_or(|most| run.is_some_and(|it| it.step_ns <= most))
+        };
+        let rows =
+            || table.iter().filter(|it| it.metric == metric && is_for_run(it) && is_for_steps(it));
         [engine, Engine::Fluid].into_iter().find_map(|it| rows().find(|row| row.engine == it))
     }
 
@@ -124,7 +131,7 @@ impl Width {
         self.usual + self.weight_of_spread * evidence.spread
     }
 
-    /// Returns whether it makes no demands on a run.
+    /// Returns whether it is for any fabric, scheme and load.
     pub fn is_for_any_run(&self) -> bool {
         self.schemes.is_empty()
     }
@@ -149,6 +156,16 @@ mod tests {
         let [low, high] = evidence.ends(width).map(|it| evidence.error(it) / width.scale(evidence));
         assert!((low + width.reach).abs() < 1e-9 && (high - width.reach).abs() < 1e-9);
         assert_eq!(evidence.error(100.0), 0.0);
+    }
+
+    #[test]
+    fn long_steps_have_a_wider_row_than_short_ones() {
+        let [short, long] = [5_000, 10_000].map(|step_ns| {
+            let run = Estimation { step_ns, ..Estimation::default() };
+            let row = Width::of((Engine::Sampled, Metric::BusBandwidth), (0.0, 0.0), Some(&run));
+            row.map(|it| it.usual * it.reach).unwrap()
+        });
+        assert!(short < long, "{short} and {long}");
     }
 
     #[test]

@@ -68,6 +68,12 @@ pub(super) const OF_HALLS: &[Metric] = {
 /// A row needs figures from at least so many scenarios.
 const MIN_SCENARIOS: usize = 15;
 
+/// A row is divided only if each part has so many figures, of which one lies beyond [`IN_ANY_RUN`].
+const MIN_FIGURES_TO_DIVIDE: usize = 1000;
+
+/// See [`fabric_model::settings::FluidSteps::Short`].
+const MAX_SHORT_STEP_NS: u64 = 5_000;
+
 /// One estimate beside the packet runs of its scenario.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Observation {
@@ -81,6 +87,8 @@ pub struct Observation {
     pub scheme: String,
     /// How many hosts the fabric has.
     pub hosts: u32,
+    /// How long the fluid model's steps were.
+    pub step_ns: u64,
     /// What the run has shown about its error.
     pub evidence: Evidence,
     /// Whether a gap has widened its interval.
@@ -107,6 +115,7 @@ impl Observation {
                     basis: source.basis,
                     scheme: estimation.scheme.clone(),
                     hosts: estimation.hosts,
+                    step_ns: estimation.step_ns,
                     evidence: source.evidence?,
                     has_gap: source.unbounded.is_some(),
                     packets: Some(packets).filter(|all| all.iter().all(|it| it.is_finite()))?,
@@ -171,8 +180,9 @@ pub(super) fn table_of(
             rows.extend(row_of_halls(&chosen(of_halls.clone(), engine, &[metric])));
         }
         for kind in kinds {
-            let row = row(&chosen(of_any_run.iter(), engine, kind), IN_ANY_RUN, extended_quantile);
-            rows.extend(kind.iter().filter_map(|&metric| Some(Width { metric, ..row.clone()? })));
+            for row in rows_for_any_run(&chosen(of_any_run.iter(), engine, kind), engine) {
+                rows.extend(kind.iter().map(|&metric| Width { metric, ..row.clone() }));
+            }
         }
     }
     rows.dedup();
@@ -191,6 +201,18 @@ fn chosen<'a>(
         Vec::from_iter(all.filter(|it| it.basis == engine && metrics.contains(&it.key.metric)));
     let scenarios = BTreeSet::from_iter(all.iter().map(|it| (it.scenario, &it.scheme)));
     if scenarios.len() >= MIN_SCENARIOS { all } else { Vec::new() }
+}
+
+/// Windows correct less well after long steps, so sampled figures have a row for each kind of step, if each has enough figures.
+fn rows_for_any_run(all: &[&Observation], engine: Engine) -> Vec<Width> {
+    let of = |some: &[&Observation]| row(some, IN_ANY_RUN, extended_quantile);
+    let (short, long): (Vec<_>, Vec<_>) =
+        all.iter().partition(|it| it.step_ns <= MAX_SHORT_STEP_NS);
+    if engine != Engine::Sampled || short.len().min(long.len()) < MIN_FIGURES_TO_DIVIDE {
+        return Vec::from_iter(of(all));
+    }
+    let of_short = of(&short).map(|it| Width { most_step_ns: Some(MAX_SHORT_STEP_NS), ..it });
+    of_short.into_iter().chain(of(&long)).collect()
 }
 
 fn row_of_halls(all: &[&Observation]) -> Option<Width> {
@@ -219,6 +241,7 @@ fn row(all: &[&Observation], confidence: f64, reach: fn(&[f64], f64) -> f64) -> 
             least_hosts: 0,
             least_busy_ns: 0.0,
             most_duty: f64::INFINITY,
+            most_step_ns: None,
             figures: all.len(),
             confidence,
             usual: rounded_up(mean.max(f64::MIN_POSITIVE)),
@@ -273,6 +296,7 @@ mod tests {
                 basis: Engine::Sampled,
                 scheme: "hpcc".to_owned(),
                 hosts: 128 + scenario as u32,
+                step_ns: 5_000,
                 evidence: Evidence {
                     core: [Figure(1.0); 2],
                     network_share: 1.0,
