@@ -21,7 +21,7 @@ Several rows of halls became wider. The bandwidth of `hall-41` is half that of p
 | One for each | Short | 6,126 | 3 | 0 |
 | | Long | 7,515 | 7 | 0 |
 
-Those are the figures to which the rows were fitted. Tails have too few to divide. The fluid engine's rows were not divided, and we did not look whether they should be. The kept estimates lacked their steps, so those were read from a run of 1 µs of each.
+Those are the figures to which the rows were fitted. Collectives that overlap then moved to the rows of the fluid engine, which made the row for long steps as narrow as the common one had been. Tails have too few to divide. The fluid engine's rows were not divided, and we did not look whether they should be. The kept estimates lacked their steps, so those were read from a run of 1 µs of each, and that last rule was applied to the kept files too.
 
 ## The second half
 

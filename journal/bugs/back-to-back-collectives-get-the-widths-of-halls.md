@@ -11,7 +11,7 @@ Every job of the corpus computes between its collectives, so the widths of halls
 
 ## Fix
 
-A row of halls is only for jobs that spend no more of an iteration on the network than some hall's job did. Others get the width for any run. The figure itself is still as far off, and `docs/fluid.md` says so.
+A row of halls is only for jobs that spend no more of an iteration on the network than some hall's job did. Others get the width for any run, and the fluid model's if their collectives overlap, since windows inherit the skew. The figure itself is still as far off, and `docs/fluid.md` says so.
 
 ## Test
 

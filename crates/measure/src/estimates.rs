@@ -113,6 +113,8 @@ fn before_gaps(
         },
     };
     let load @ (busy_ns, duty) = (subject.busy_ns(), subject.duty());
+    // Collectives that overlap pass their skew on, and a window inherits that.
+    let is_tested = is_tested && duty <= 1.0;
     let of =
         |engine| Width::of((engine, subject.metric_of_width()), load, run.estimation.as_deref());
     let width = of(source.basis)
