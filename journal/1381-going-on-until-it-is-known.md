@@ -29,4 +29,5 @@ All 22 cases of [journal 962](962-expected-failures-of-the-estimates.md) whose s
 - A run of over 20 billion still gets only the offer. Raising the setting makes it go on.
 - A run knows nothing of the other schemes. So two that both pass, with a lead that lies within their intervals, stay estimates, and the command offers their packet runs.
 - A search near its limit now has many exact runs, and each can take several times as long as its estimate. We did not time a whole search.
+- The packet run uses the memory that was set aside for the estimate. We did not check that this always suffices.
 - The progress of such a run begins again from 0, and its `wall_seconds` leave the estimate out.

@@ -69,7 +69,7 @@ pub(crate) fn seconds_of_window(work: f64) -> f64 {
     work * SECONDS_PER_WINDOW_WORK
 }
 
-fn seconds_with_packets(experiment: &Experiment, census: &Census) -> f64 {
+pub(crate) fn seconds_with_packets(experiment: &Experiment, census: &Census) -> f64 {
     let in_cache = (census.link_transmissions - census.ack_transmissions)
         * SECONDS_PER_DATA_TRANSMISSION
         + census.ack_transmissions * SECONDS_PER_ACK_TRANSMISSION

@@ -9,7 +9,7 @@ use fabric_model::Census;
 use fabric_records::{Records, Run, Status, Summary};
 
 use crate::budget::Budget;
-use crate::effort::seconds_with_packets;
+use crate::cost::seconds_with_packets;
 use crate::window::setup_of;
 use crate::{Error, Simulation};
 
@@ -36,7 +36,7 @@ impl Simulation<'_> {
         // The estimate has left the run's share of the pool with one core.
         if let Placement::Shared(share) = placement {
             share.set_work_behind(0.0);
-            share.expect(seconds_with_packets(&Census::of(experiment)));
+            share.expect(seconds_with_packets(experiment, &Census::of(experiment)));
             share.limit_to(fabric_engine::useful_threads(&experiment.fabric.topology));
         }
         self.with_exact_checkpoints(|checkpoints| {
