@@ -45,6 +45,11 @@ The next step is therefore the gaps without a bound. In the first half they are 
 
 The read tail of `hall-24` under HPCC is now 0.59 ms in the fluid model, for 0.63 to 0.66 ms.
 
+## The campaign
+
+With `max_exact_work = 0`, no sure mark was contradicted in 300 new scenarios before the rule on overlapping collectives, or in 588 after it. Those had 1,128 sure fluid marks and 10,319 sampled ones.
+With the default, 100 more had none, and 3.5% of their sampled marks stayed unsure, against about half.
+
 ## The fluid model's other errors
 
 [All-to-alls back to back](bugs/back-to-back-collectives-get-the-widths-of-halls.md) were traced one step further, and not mended. The skew of dilated rings and colliding rings under HPCC were not worked on.
