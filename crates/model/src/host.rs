@@ -80,7 +80,7 @@ impl Host {
     }
 
     /// Takes an out-of-band event that is due `at` this time.
-    #[inline]
+    #[inline(always)]
     pub fn add_event(&mut self, at: Time, event: OutOfBandEvent) {
         self.runner.add_event(at, event);
         self.nic.advance_host_timer(at);
@@ -99,6 +99,23 @@ impl Host {
             self.nic.prefetch_slow_path();
         }
         self.runner.prefetch(step);
+    }
+
+    /// See [`WorkloadRunner::begin_turn`].
+    #[inline(never)]
+    pub fn begin_turn(&mut self, until: Time, cx: &Context<'_>) -> bool {
+        let has_begun = self.runner.begin_turn(until, cx);
+        if has_begun {
+            self.nic.set_host_timer(self.runner.next_timer());
+        }
+        has_begun
+    }
+
+    /// See [`WorkloadRunner::end_turn`].
+    #[inline(never)]
+    pub fn end_turn(&mut self, until: Time, cx: &mut Context<'_>) {
+        self.runner.end_turn(until, cx);
+        self.nic.set_host_timer(self.runner.next_timer());
     }
 
     /// Passes on the completions that a packet has caused, and starts what the NIC may now send.

@@ -43,7 +43,7 @@ impl Tally {
     }
 
     /// Notes that `host` has worked on the slice `id` `since` then. Returns false if that is not a slice.
-    #[inline]
+    #[inline(always)]
     pub fn begin(
         &mut self,
         (now, host): (Time, NodeId),
@@ -79,7 +79,7 @@ impl Tally {
         Some(Record { at, node, event: Event::Tallied(Box::new(std::mem::take(&mut self.open))) })
     }
 
-    #[inline]
+    #[inline(always)]
     fn find(&mut self, id: MessageId, loads: &[Load]) -> Option<&mut CollectiveTally> {
         if !self.open.collectives.get(self.last).is_some_and(|it| it.ids.contains(&id.0)) {
             self.last = self.position_of(id, loads)?;
@@ -87,6 +87,7 @@ impl Tally {
         self.open.collectives.get_mut(self.last)
     }
 
+    #[inline(never)]
     fn position_of(&mut self, id: MessageId, loads: &[Load]) -> Option<usize> {
         let all = &mut self.open.collectives;
         if let Some((_, &position)) = self.positions.range(..=id.0).next_back()

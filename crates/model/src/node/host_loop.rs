@@ -108,6 +108,7 @@ pub(super) fn run_host(
         run_full_batches(host, filter.as_deref_mut(), cursor, cx);
     }
     let Cursor { ref mut entries, base, end_rank, until } = *cursor;
+    let is_in_turn = host.nic.is_slow_path_due(until) && host.begin_turn(until, cx);
     loop {
         let mut stretch = Stretch { entries, base, end_rank, until };
         if filter.is_some() {
@@ -130,6 +131,9 @@ pub(super) fn run_host(
                 cx.move_to(timer);
                 run_timer(host, cx);
             }
+        } else if is_in_turn {
+            host.end_turn(until, cx);
+            return host.next_timer();
         } else {
             return timer;
         }

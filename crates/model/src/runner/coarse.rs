@@ -8,7 +8,6 @@ use super::scale_up::stops_a_gpu;
 use crate::context::{Context, Outbox};
 use crate::fabric::Fabric;
 use crate::ids::MessageId;
-use crate::packet::OutOfBandEvent;
 use crate::units::{Bytes, Time};
 use crate::workload::{CompletionStatus, Granularity, Outcome, ReadyMessage, Role, launch_of};
 
@@ -67,18 +66,13 @@ impl WorkloadRunner {
             let dilated = launch.filter(|it| it.ring_place(id).is_some());
             dilated.map_or(Vec::new(), |it| it.separate(unit, Time::NEVER))
         };
-        let mut events = std::mem::take(&mut self.out_of_band_events);
-        while let Some((at, event)) = events.pop_first() {
-            let parts = if let OutOfBandEvent::UnitEnded(unit) = event {
-                separate(unit)
-            } else {
-                Vec::new()
-            };
+        for &(at, unit) in std::mem::take(&mut self.ended_units).iter() {
+            let parts = separate(unit);
             if parts.is_empty() {
-                self.add_event(at, event);
+                self.ended_units.add((at, unit));
             }
             for part in parts {
-                self.add_event(at, OutOfBandEvent::UnitEnded(part.outcome(part.status)));
+                self.ended_units.add((at, part.outcome(part.status)));
             }
         }
         if let Some(link) = &mut self.scale_up {

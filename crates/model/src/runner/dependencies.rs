@@ -28,8 +28,22 @@ fn record_posting(&ReadyMessage { message, role, .. }: &ReadyMessage, cx: &mut C
     }
 }
 
+/// Records since when a slice has been ready, or that it is cleared to send.
+#[inline(always)]
+fn record_waits(&ReadyMessage { message, role, .. }: &ReadyMessage, cx: &mut Context<'_>) {
+    if let Role::Held { since } = role {
+        if !tally_beginning(message.id, since, cx) {
+            cx.record(Event::Held { id: message.id, since });
+        }
+    } else if let Role::ClearToSend { first, messages } = role
+        && !tally_beginning(first, cx.now, cx)
+    {
+        cx.record(Event::Cleared { first, messages });
+    }
+}
+
 /// Has the tally note that this host has worked on the slice `id` `since` then, and returns whether it did.
-#[inline]
+#[inline(always)]
 fn tally_beginning(id: MessageId, since: Time, cx: &mut Context<'_>) -> bool {
     let tally = cx.out.tally.as_mut();
     tally.is_some_and(|it| it.begin((cx.now, cx.node), id, since, &cx.fabric.loads))
@@ -37,6 +51,7 @@ fn tally_beginning(id: MessageId, since: Time, cx: &mut Context<'_>) -> bool {
 
 impl WorkloadRunner {
     /// Handles the delivery of a message to this host.
+    #[inline(always)]
     pub(crate) fn deliver(&mut self, trailer: &MessageTrailer, cx: &mut Context<'_>) {
         if !cx.fabric.receivers_learn_at_ack() {
             self.resolve_incoming_message(trailer, CompletionStatus::Succeeded, cx);
@@ -58,6 +73,7 @@ impl WorkloadRunner {
     /// Announces that a message to this host has been delivered or has failed. Other hosts that
     /// wait for the message get an out-of-band event, and this host starts its own messages that
     /// waited.
+    #[inline(always)]
     fn resolve_incoming_message(
         &mut self,
         trailer: &MessageTrailer,
@@ -74,14 +90,14 @@ impl WorkloadRunner {
     }
 
     /// Tells the workload of the `outcome` of a message to this host.
-    #[inline]
+    #[inline(never)]
     pub(super) fn complete(&mut self, outcome: Outcome, cx: &mut Context<'_>) {
         let (loads, earlier) = (&cx.fabric.loads, self.due.len());
         self.workload.on_message_completed(cx.now, outcome, loads, &mut self.due);
         self.dispatch(earlier, cx);
     }
 
-    #[inline(always)]
+    #[inline(never)]
     pub(super) fn handle_out_of_band_event(
         &mut self,
         event: OutOfBandEvent,
@@ -93,8 +109,9 @@ impl WorkloadRunner {
             OutOfBandEvent::DependencyResolved(dependency, status) => {
                 self.workload.on_dependency_resolved(cx.now, dependency, status)
             }
-            OutOfBandEvent::UnitEnded(outcome) => self.complete(outcome, cx),
-            OutOfBandEvent::Transfer(event) => self.handle_transfer_event(event, cx),
+            OutOfBandEvent::UnitEnded(_) | OutOfBandEvent::Transfer(_) => {
+                unreachable!("these have queues of their own")
+            }
             OutOfBandEvent::MessageAbandoned(trailer, qp) => {
                 let was_delivered = qp.is_some_and(|qp| was_delivered(&trailer, qp));
                 self.on_abandonment(&trailer, was_delivered, cx);
@@ -107,7 +124,7 @@ impl WorkloadRunner {
 
     /// Must follow every call of the workload, which has appended its messages to the `earlier` ones that
     /// were due. Records the operations of jobs that have ended, and leaves due only what is for the network.
-    #[inline]
+    #[inline(always)]
     pub(super) fn dispatch(&mut self, earlier: usize, cx: &mut Context<'_>) {
         if self.workload.has_ended_operations() {
             self.record_operations(cx);
@@ -126,9 +143,10 @@ impl WorkloadRunner {
 
     /// Gives the scale-up domain its messages. A message that depended on a failed one fails too, without
     /// being sent, and its destination is told so out of band.
+    #[inline(never)]
     fn dispatch_messages(&mut self, earlier: usize, cx: &mut Context<'_>) {
-        if !self.is_coarse && self.due[earlier..].iter().any(|it| it.slices() > 1 || it.is_joined())
-        {
+        let is_unit = |it: &ReadyMessage| !it.is_single() && (it.slices() > 1 || it.is_joined());
+        if !self.is_coarse && self.due[earlier..].iter().any(is_unit) {
             self.split_due(earlier, cx);
         }
         let mut kept = earlier;
@@ -144,28 +162,9 @@ impl WorkloadRunner {
                 announce_failure(ready, cx);
                 continue;
             }
-            match ready.role {
-                Role::Plain
-                | Role::Slices { .. }
-                | Role::Dilated { .. }
-                | Role::ForRelay { .. }
-                | Role::ClearToSends { .. }
-                | Role::Joined { .. }
-                | Role::JoinedStep { .. }
-                | Role::JoinedClearToSends { .. } => {}
-                Role::Held { since } => {
-                    if !tally_beginning(message.id, since, cx) {
-                        cx.record(Event::Held { id: message.id, since });
-                    }
-                }
-                Role::ClearToSend { first, messages } => {
-                    if !tally_beginning(first, cx.now, cx) {
-                        cx.record(Event::Cleared { first, messages });
-                    }
-                }
-            }
+            record_waits(ready, cx);
             match &mut self.scale_up {
-                Some(link) if cx.fabric.topology.share_domain(cx.node, message.dst) => {
+                Some(link) if link.leads_to(message.dst, cx.fabric) => {
                     link.post(ready, cx);
                     self.scale_up_timer = link.next_timer();
                 }

@@ -9,7 +9,6 @@ use rustc_hash::FxHashMap;
 use super::WorkloadRunner;
 use crate::fabric::Fabric;
 use crate::ids::MessageId;
-use crate::packet::OutOfBandEvent;
 use crate::units::Time;
 use crate::workload::{Outcome, ReadyMessage, RingPlace, Role, launch_of};
 
@@ -89,14 +88,8 @@ impl WorkloadRunner {
 
     /// Offers to `replace` each unit that is under way outside the network.
     fn change_units(&mut self, mut replace: impl FnMut(Outcome) -> Option<ReadyMessage>) {
-        let mut events = std::mem::take(&mut self.out_of_band_events);
-        while let Some((at, mut event)) = events.pop_first() {
-            if let OutOfBandEvent::UnitEnded(outcome) = &mut event
-                && let Some(new) = replace(*outcome)
-            {
-                *outcome = new.outcome(outcome.status);
-            }
-            self.out_of_band_events.add((at, event));
+        for &(at, unit) in std::mem::take(&mut self.ended_units).iter() {
+            self.ended_units.add((at, replace(unit).map_or(unit, |new| new.outcome(unit.status))));
         }
         if let Some(link) = &mut self.scale_up {
             link.change_units(replace);

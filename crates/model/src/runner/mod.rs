@@ -65,6 +65,8 @@ pub struct WorkloadRunner {
     /// are partitioned. They wait here and are handled sorted by content, which keeps runs
     /// deterministic.
     out_of_band_events: SortedQueue<(Time, OutOfBandEvent)>,
+    /// Those that are [`OutOfBandEvent::UnitEnded`] wait here instead, and the steps of transfers in `scale_up`.
+    ended_units: SortedQueue<(Time, Outcome)>,
     out_of_band_events_handled: u64,
     /// The next timer of `scale_up`. It is kept here so that other events need not touch the link.
     scale_up_timer: Time,
@@ -85,6 +87,7 @@ impl WorkloadRunner {
             due: Vec::new(),
             endings: Endings::new(),
             out_of_band_events: SortedQueue::default(),
+            ended_units: SortedQueue::default(),
             out_of_band_events_handled: 0,
             scale_up_timer: scale_up.as_ref().map_or(Time::NEVER, |it| it.next_timer()),
             scale_up,
@@ -106,7 +109,7 @@ impl WorkloadRunner {
     /// Returns when the runner next acts by itself, or [`Time::NEVER`].
     #[inline]
     pub fn next_timer(&self) -> Time {
-        (self.out_of_band_events.first().map_or(Time::NEVER, |&(at, _)| at))
+        (self.out_of_band_events.next_time().min(self.ended_units.next_time()))
             .min(self.workload.next_start())
             .min(self.scale_up_timer)
     }
@@ -121,7 +124,7 @@ impl WorkloadRunner {
         prefetch_start(&self.due);
         self.workload.prefetch();
         if let Some(link) = self.scale_up.as_deref()
-            && (self.scale_up_timer != Time::NEVER || self.out_of_band_events.len() > 0)
+            && (self.scale_up_timer != Time::NEVER || self.ended_units.len() > 0)
         {
             prefetch(link);
         }
@@ -133,10 +136,10 @@ impl WorkloadRunner {
     pub fn prefetch_tables(&self) {
         if let Some(link) = &self.scale_up
             && let events @ MIN_EVENTS_TO_PREFETCH.. =
-                self.out_of_band_events.len() + link.transfers() + self.workload.timers()
+                self.ended_units.len() + link.pending_steps() + self.workload.timers()
         {
             let bytes = (events * PREFETCHED_BYTES_PER_EVENT).min(MAX_PREFETCHED_BYTES);
-            self.out_of_band_events.prefetch_all(bytes);
+            self.ended_units.prefetch_all(bytes);
             link.prefetch_tables(bytes);
             self.workload.prefetch_tables(bytes);
         }
@@ -231,7 +234,8 @@ impl WorkloadRunner {
         ProgressCounters {
             busy_hosts: u64::from(is_sending || has_more),
             waiting_hosts: u64::from(is_waiting),
-            out_of_band_events: self.out_of_band_events_handled,
+            out_of_band_events: self.out_of_band_events_handled
+                + scale_up.map_or(0, ScaleUpLink::events_handled),
             draining_hosts: u64::from(scale_up.is_some_and(ScaleUpLink::is_transferring)),
             work: scale_up.map_or(Bytes::ZERO, |it| it.work),
             ..ProgressCounters::default()
@@ -274,8 +278,21 @@ impl WorkloadRunner {
 /// The steps of which the public methods are made. A packet-level host takes them one by one, between
 /// those of its NIC.
 impl WorkloadRunner {
-    #[inline]
+    #[inline(always)]
     pub(crate) fn add_event(&mut self, at: Time, event: OutOfBandEvent) {
+        match event {
+            OutOfBandEvent::Transfer(event) => {
+                let link = self.scale_up.as_mut().expect("only a domain's hosts get its events");
+                link.add_event(at, event);
+                self.scale_up_timer = self.scale_up_timer.min(at);
+            }
+            OutOfBandEvent::UnitEnded(outcome) => self.ended_units.add((at, outcome)),
+            event => self.add_other_event(at, event),
+        }
+    }
+
+    #[inline(never)]
+    fn add_other_event(&mut self, at: Time, event: OutOfBandEvent) {
         self.out_of_band_events.add((at, event));
     }
 
@@ -303,8 +320,16 @@ impl WorkloadRunner {
         mut was_delivered: impl FnMut(&MessageTrailer, (NodeId, QpId)) -> bool,
         cx: &mut Context<'_>,
     ) {
-        while let Some((_, event)) = self.out_of_band_events.pop_first_if(|it| it.0 <= cx.now) {
+        // The events of an instant are handled in the order of their contents, and then the timers.
+        while let Some(event) = self.out_of_band_events.take_due(cx.now) {
             self.handle_out_of_band_event(event, &mut was_delivered, cx);
+        }
+        if self.scale_up_timer <= cx.now {
+            self.handle_transfer_events(cx);
+        }
+        while let Some(outcome) = self.ended_units.take_due(cx.now) {
+            self.out_of_band_events_handled += 1;
+            self.complete(outcome, cx);
         }
         if self.scale_up_timer <= cx.now {
             self.run_scale_up_timers(cx);
@@ -333,6 +358,7 @@ impl WorkloadRunner {
     }
 
     /// Does what [`Self::end`] does, for a message that may be a coarse unit.
+    #[inline(always)]
     pub(crate) fn note_outcome(&mut self, outcome: Outcome) {
         // Nothing waits for the end of a clear-to-send at its source.
         if !outcome.id.is_clear_to_send() {
@@ -366,7 +392,10 @@ impl WorkloadRunner {
 
     pub(crate) fn check_invariants(&self, fabric: &Fabric, host: NodeId) -> Checked {
         invariant!(self.host == host, "its workload is that of another host");
-        invariant!(self.out_of_band_events.iter().is_sorted(), "its timers are out of order");
+        invariant!(
+            self.out_of_band_events.iter().is_sorted() && self.ended_units.iter().is_sorted(),
+            "its timers are out of order"
+        );
         invariant!(
             self.scale_up_timer == self.scale_up.as_ref().map_or(Time::NEVER, |it| it.next_timer()),
             "the timer of its scale-up link is out of date"

@@ -372,15 +372,15 @@ impl Workload {
         ready: &mut Vec<ReadyMessage>,
     ) {
         self.on_dependency_resolved(now, Dependency::Delivered(id), status);
-        let completion = match id.cleared_message() {
-            Some(id) => Completion { id, kind: CompletionKind::Cleared, slices, is_joined, status },
-            None => Completion { id, kind: CompletionKind::Received, slices, is_joined, status },
+        let completion = |id, kind| Completion { id, kind, slices, is_joined, status };
+        let Some(id) = id.cleared_message() else {
+            return self.on_completion(now, completion(id, CompletionKind::Received), loads, ready);
         };
-        if self.has_writes && completion.kind == CompletionKind::Cleared {
+        if self.has_writes {
             // A relay reports the ACK of a write in this way.
-            self.continue_writes(now, completion.id, status, loads, ready);
+            self.continue_writes(now, id, status, loads, ready);
         }
-        self.on_completion(now, completion, loads, ready);
+        self.on_completion(now, completion(id, CompletionKind::Cleared), loads, ready);
     }
 
     /// Handles the last ACK or the failure of a message from this host, and appends to `ready` the
@@ -409,6 +409,7 @@ impl Workload {
     }
 
     /// Passes a completion to the operation that it belongs to.
+    #[inline(always)]
     fn on_completion(
         &mut self,
         now: Time,

@@ -128,6 +128,12 @@ impl ReadyMessage {
         }
     }
 
+    /// Returns whether this is a message as a packet run makes it.
+    #[inline(always)]
+    pub(crate) fn is_single(&self) -> bool {
+        matches!(self.role, Role::Plain | Role::Held { .. } | Role::ClearToSend { .. })
+    }
+
     /// Returns whether this stands for the units or the clear-to-sends of all channels of a peer.
     #[inline]
     pub fn is_joined(&self) -> bool {
@@ -219,7 +225,11 @@ impl ReadyMessage {
         Some(since)
     }
 
+    #[inline(always)]
     pub(crate) fn outcome(&self, status: CompletionStatus) -> Outcome {
+        if self.is_single() {
+            return Outcome::of(self.message.id, status);
+        }
         Outcome { id: self.message.id, slices: self.slices(), is_joined: self.is_joined(), status }
     }
 }

@@ -1,91 +1,143 @@
 //! A priority queue for items that are mostly added in order.
 
-use std::collections::VecDeque;
-
 use serde::{Deserialize, Serialize};
+
+use crate::units::Time;
 
 /// A queue that is kept sorted, least item first.
 ///
 /// Most events of a workload are due a fixed time after they are made, so they are added in order.
 /// Adding and removing one then takes a few instructions, where a heap would sift it through all levels.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct SortedQueue<T>(VecDeque<T>);
+pub(crate) struct SortedQueue<T> {
+    items: Vec<T>,
+    /// So many of the first `items` have been removed. They are dropped when their room is needed.
+    removed: usize,
+}
+
+/// An item that is out of order is first compared with so many of the greatest, one by one.
+const NEAR_THE_END: usize = 8;
 
 impl<T> Default for SortedQueue<T> {
     fn default() -> Self {
-        Self(VecDeque::new())
+        Self { items: Vec::new(), removed: 0 }
     }
 }
 
-impl<T: Ord> SortedQueue<T> {
+impl<T: Ord + Clone> SortedQueue<T> {
     #[inline(always)]
     pub fn add(&mut self, item: T) {
-        match self.0.back() {
-            Some(last) if item < *last => self.insert(item),
-            Some(_) => self.0.push_back(item),
-            None => {
-                // This returns to the start of the ring buffer, so that fewer cache lines are used.
-                self.0.clear();
-                self.0.push_back(item);
-            }
+        if self.removed == self.items.len() {
+            // This returns to the start of the list, so that fewer cache lines are used.
+            self.items.clear();
+            self.removed = 0;
+        } else if self.items.len() == self.items.capacity() {
+            self.make_room();
+        }
+        let is_in_order = self.items.last().is_none_or(|last| *last <= item);
+        self.items.push(item);
+        if !is_in_order {
+            self.place_last();
         }
     }
 
     /// Adds `item`, unless the greatest item is equal to it.
-    #[inline]
+    #[inline(always)]
     pub fn add_unless_last(&mut self, item: T) {
-        if self.0.back() != Some(&item) {
+        if self.as_slice().last() != Some(&item) {
             self.add(item);
         }
     }
 
+    /// Moves the items to the start of the list, if that frees at least a quarter of it.
     #[inline(never)]
-    fn insert(&mut self, item: T) {
-        if item < self.0[0] {
-            self.0.push_front(item);
-        } else {
-            self.0.insert(self.0.partition_point(|other| *other <= item), item);
+    fn make_room(&mut self) {
+        if self.removed * 4 >= self.items.len() {
+            self.items.drain(..std::mem::take(&mut self.removed));
         }
+    }
+
+    /// Moves the last item to its place among the others.
+    #[inline(never)]
+    fn place_last(&mut self) {
+        let Some(item) = self.items.pop() else { return };
+        let others = self.as_slice();
+        let place = match others.iter().rev().take(NEAR_THE_END).position(|it| *it <= item) {
+            Some(greater) => others.len() - greater,
+            None => others[..others.len().saturating_sub(NEAR_THE_END)]
+                .partition_point(|it| *it <= item),
+        };
+        if place == 0 && self.removed > 0 {
+            self.removed -= 1;
+            self.items[self.removed] = item;
+        } else {
+            self.items.insert(self.removed + place, item);
+        }
+    }
+
+    /// Returns the items in order.
+    #[inline(always)]
+    pub fn as_slice(&self) -> &[T] {
+        self.items.get(self.removed..).unwrap_or_default()
     }
 
     /// Starts loading the least item, or the place for it, into the CPU cache.
     #[inline]
     pub fn prefetch(&self) {
-        crate::prefetch::prefetch_start(self.0.as_slices().0);
+        crate::prefetch::prefetch_start(self.as_slice());
     }
 
     /// Starts loading all items into the CPU cache, unless they take more than so many `bytes`.
     #[inline]
     pub fn prefetch_all(&self, bytes: usize) {
-        let (front, back) = self.0.as_slices();
-        [front, back].into_iter().for_each(|items| crate::prefetch::prefetch_table(items, bytes));
+        crate::prefetch::prefetch_table(self.as_slice(), bytes);
     }
 
+    #[inline(always)]
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.items.len() - self.removed
     }
 
+    #[inline(always)]
     pub fn first(&self) -> Option<&T> {
-        self.0.front()
+        self.items.get(self.removed)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &T> {
-        self.0.iter()
+        self.as_slice().iter()
     }
 
+    #[inline(always)]
     pub fn pop_first(&mut self) -> Option<T> {
-        self.0.pop_front()
+        self.pop_first_if(|_| true)
     }
 
     /// Removes and returns the least item, if it `is_due`.
-    #[inline]
+    #[inline(always)]
     pub fn pop_first_if(&mut self, is_due: impl FnOnce(&T) -> bool) -> Option<T> {
-        self.0.pop_front_if(|item| is_due(item))
+        let item = self.first().filter(|it| is_due(it))?.clone();
+        self.removed += 1;
+        Some(item)
     }
 
     /// Removes and returns the least item that `matches`.
     pub fn remove(&mut self, matches: impl FnMut(&T) -> bool) -> Option<T> {
-        self.0.remove(self.0.iter().position(matches)?)
+        let place = self.iter().position(matches)?;
+        Some(self.items.remove(self.removed + place))
+    }
+}
+
+impl<T: Ord + Clone> SortedQueue<(Time, T)> {
+    /// Returns the time of the least item, or [`Time::NEVER`].
+    #[inline(always)]
+    pub fn next_time(&self) -> Time {
+        self.first().map_or(Time::NEVER, |it| it.0)
+    }
+
+    /// Removes and returns the least item, if it is due by `now`.
+    #[inline(always)]
+    pub fn take_due(&mut self, now: Time) -> Option<T> {
+        self.pop_first_if(|it| it.0 <= now).map(|it| it.1)
     }
 }
 

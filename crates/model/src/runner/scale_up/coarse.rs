@@ -70,7 +70,7 @@ impl Units {
     /// Adds a unit. If it can begin, returns its index, and the work after which [`Self::on_sent`] is due.
     #[inline]
     pub fn add(&mut self, ready: &ReadyMessage, cx: &Context<'_>) -> Option<(u32, Duration)> {
-        let work = time_on_link(ready.message.bytes, cx);
+        let work = time_on_link(ready.message.bytes, cx.fabric);
         let (first_work, stripes, is_last) = match ready.role {
             Role::ForRelay { count, stripes, .. } => {
                 (Duration::from_picos(work.as_picos() / u64::from(count)), stripes, true)

@@ -20,11 +20,14 @@ use crate::runner::Endings;
 use crate::settings::QpCount;
 use crate::timer_queue::TimerQueue;
 use crate::units::{Duration, Time};
-use crate::workload::{CompletionStatus, Message, Outcome, ReadyMessage, Subscribers};
+use crate::workload::{CompletionStatus, Message, Outcome, ReadyMessage, SortedQueue, Subscribers};
 
 /// The connections on which one GPU sends to the others of its domain.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Egress {
+    /// The ACKs that are on their way here.
+    pub acks: SortedQueue<(Time, Ack)>,
+    pub acks_handled: u64,
     link: FairShare<Transfer>,
     pub units: Units,
     connections: Connections,
@@ -34,6 +37,15 @@ pub(super) struct Egress {
     unfinished_messages: usize,
     /// When to look for messages that have been suspended for too long.
     give_up_timers: TimerQueue<QpId>,
+}
+
+/// A [`TransferStep::Ack`], with the other fields of its event.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Ack {
+    pub from: NodeId,
+    pub qp: QpId,
+    pub sequence: u64,
+    pub receipt: Option<Receipt>,
 }
 
 /// What has a share of the link.
@@ -105,6 +117,7 @@ impl Egress {
     }
 
     pub fn prefetch_tables(&self, bytes: usize) {
+        self.acks.prefetch_all(bytes);
         self.link.prefetch_all(bytes);
         let (front, back) = self.connections.open.as_slices();
         [front, back].into_iter().for_each(|open| prefetch_table(open, bytes));
@@ -165,30 +178,58 @@ impl Egress {
         }
     }
 
+    /// Returns whether no timer concerns the workload, so that [`Self::catch_up`] may run them late.
+    pub fn can_catch_up(&self) -> bool {
+        self.units.is_empty() && self.give_up_timers.next_time() == Time::NEVER
+    }
+
+    /// Ends the transfers whose last byte leaves before `until`, each at its own time. Whether one ends before
+    /// or after another joins in the same instant changes no share.
+    #[inline(always)]
+    pub fn catch_up(&mut self, until: Time, cx: &mut Context<'_>) {
+        while self.link.next_finish() < until {
+            let cx = &mut Context { now: self.link.next_finish(), out: cx.out, ..*cx };
+            match self.link.take_finished(cx.now) {
+                Some(Transfer::Message(qp)) => self.finish_message(qp, cx),
+                _ => unreachable!("a link with units does not catch up"),
+            }
+        }
+    }
+
     /// Ends the transfers whose last byte leaves now, and starts the messages behind them.
     pub fn finish_transfers(&mut self, endings: &mut Endings, cx: &mut Context<'_>) {
         while let Some(transfer) = self.link.take_finished(cx.now) {
-            let qp = match transfer {
-                Transfer::Message(qp) => qp,
+            match transfer {
+                Transfer::Message(qp) => self.finish_message(qp, cx),
                 Transfer::Unit(index) => {
                     if let Some((next, work)) = self.units.on_sent(index, endings, cx) {
                         self.link.add(cx.now, Transfer::Unit(next), work);
                     }
-                    continue;
                 }
-            };
-            let connection = self.connections.get_mut(qp).expect("a transfer has a connection");
-            let sequence = connection.next_sequence - u64::from(connection.unsent.len());
-            cx.send_in_domain(connection.dst, qp, sequence, TransferStep::End);
-            self.messages.transfer(&mut connection.unsent, &mut connection.sent);
-            connection.has_begun = false;
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn finish_message(&mut self, qp: QpId, cx: &mut Context<'_>) {
+        let connection = self.connections.get_mut(qp).expect("a transfer has a connection");
+        let sequence = connection.next_sequence - u64::from(connection.unsent.len());
+        cx.send_in_domain(connection.dst, qp, sequence, TransferStep::End);
+        self.messages.transfer(&mut connection.unsent, &mut connection.sent);
+        connection.has_begun = false;
+        if !connection.unsent.is_empty() {
             connection.send_current(&self.messages, &mut self.link, cx);
         }
     }
 
     /// Handles an acknowledgement. One for a message that has been given up is ignored.
-    pub fn on_ack(&mut self, qp: QpId, sequence: u64, endings: &mut Endings, cx: &mut Context<'_>) {
-        if let Some(connection) = self.connections.get_mut(qp)
+    #[inline(never)]
+    pub fn on_ack(&mut self, ack: Ack, endings: &mut Endings, cx: &mut Context<'_>) {
+        let Ack { from, qp, sequence, receipt } = ack;
+        self.acks_handled += 1;
+        if let Some(receipt) = receipt {
+            self.on_receipt((from, qp, sequence), receipt, endings, cx);
+        } else if let Some(connection) = self.connections.get_mut(qp)
             && let Some(oldest) = self.messages.oldest(connection.sent)
             && oldest.posting.sequence == sequence
         {
@@ -199,7 +240,8 @@ impl Egress {
 
     /// Handles the acknowledgement of a tallied message. Each delivery makes one, and none is lost or overtaken. So
     /// delivery is exactly once and in order if each is for the oldest message that its connection has sent.
-    pub fn on_receipt(
+    #[inline(always)]
+    fn on_receipt(
         &mut self,
         (from, qp, sequence): (NodeId, QpId, u64),
         receipt: Receipt,
@@ -282,7 +324,7 @@ impl Egress {
         endings.push(Outcome::of(message.id, status));
     }
 
-    #[inline]
+    #[inline(always)]
     fn remove_oldest(&mut self, qp: QpId, cx: &Context<'_>) -> (Message, Posting) {
         let connection = self.connections.get_mut(qp).expect("the connection is open");
         if connection.sent.is_empty() {
@@ -335,7 +377,8 @@ impl Egress {
         on_link.sort_unstable();
         invariant!(
             sending.map(|(qp, _)| Transfer::Message(qp)).eq(on_link)
-                && self.give_up_timers.is_consistent(),
+                && self.give_up_timers.is_consistent()
+                && self.acks.iter().is_sorted(),
             "its scale-up link is not sending the messages that are ready"
         );
         Ok(())
@@ -396,7 +439,7 @@ impl Connection {
             };
             cx.send_in_domain(self.dst, qp, sequence, step);
         }
-        let work = self.work_left.take().unwrap_or_else(|| time_on_link(bytes, cx));
+        let work = self.work_left.take().unwrap_or_else(|| time_on_link(bytes, cx.fabric));
         link.add(cx.now, Transfer::Message(qp), work);
     }
 }

@@ -52,6 +52,7 @@ impl<K: Ord + Copy> FairShare<K> {
     }
 
     /// Adds a transfer that would take `work` if it had the link to itself.
+    #[inline(always)]
     pub fn add(&mut self, now: Time, key: K, work: Duration) {
         self.update(now);
         self.transfers.add((self.virtual_time.saturating_add(work.as_picos()), key));
@@ -72,7 +73,7 @@ impl<K: Ord + Copy> FairShare<K> {
     }
 
     /// Removes and returns a transfer that has finished by `now`.
-    #[inline]
+    #[inline(always)]
     pub fn take_finished(&mut self, now: Time) -> Option<K> {
         if self.next_finish > now {
             return None;
@@ -83,6 +84,7 @@ impl<K: Ord + Copy> FairShare<K> {
         Some(key)
     }
 
+    #[inline(always)]
     fn find_next_finish(&mut self) {
         self.next_finish = self.transfers.first().map_or(Time::NEVER, |&(finish, _)| {
             let each = finish.saturating_sub(self.virtual_time);
@@ -91,6 +93,7 @@ impl<K: Ord + Copy> FairShare<K> {
         });
     }
 
+    #[inline(always)]
     fn update(&mut self, now: Time) {
         let elapsed = (now - self.updated_at).as_picos();
         self.updated_at = now;

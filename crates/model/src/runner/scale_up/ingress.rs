@@ -1,7 +1,5 @@
 //! The receiving half of a GPU's scale-up link.
 
-use std::collections::VecDeque;
-
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -9,13 +7,15 @@ use super::fair_share::FairShare;
 use super::fifos::{Fifo, Fifos};
 use super::{Outages, in_order, latency, prefetch_map, time_on_link};
 use crate::context::Context;
+use crate::fabric::Fabric;
 use crate::ids::{NodeId, QpId};
 use crate::invariants::{Checked, invariant};
-use crate::packet::{MessageTrailer, Receipt, TransferStep};
+use crate::packet::{MessageTrailer, Receipt, TransferEvent, TransferStep};
 use crate::prefetch::prefetch_table;
 use crate::record::{Event, Record};
 use crate::settings::QpCount;
 use crate::units::{Bytes, Duration, Time};
+use crate::workload::SortedQueue;
 
 /// A connection to this GPU: its sender, and the number that the sender gave it.
 pub(super) type RemoteQp = (NodeId, QpId);
@@ -23,14 +23,40 @@ pub(super) type RemoteQp = (NodeId, QpId);
 /// The messages that other GPUs of the domain have begun to send to this one.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Ingress {
+    /// The senders' events that are on their way here.
+    pub events: SortedQueue<(Time, TransferEvent)>,
+    pub events_handled: u64,
     /// The connections whose oldest message is being received.
     link: FairShare<RemoteQp>,
     /// A connection that was opened for a single message has an entry only while that is undelivered.
     connections: FxHashMap<RemoteQp, Connection>,
     messages: Fifos<Incoming>,
-    /// The latest receipts, with their connections and sequence numbers. Those that are still on their way when
-    /// the run ends become records.
-    receipts: VecDeque<(Receipt, RemoteQp, u64)>,
+    /// The messages that have ended, in order. The workload has been told of the first `reported`. Those are kept
+    /// for the domain's latency, because a receipt that is still on its way when the run ends becomes a record.
+    reports: Vec<Report>,
+    reported: usize,
+}
+
+/// A message that has been delivered, or that its sender has given up.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct Report {
+    at: Time,
+    pub from: RemoteQp,
+    pub trailer: MessageTrailer,
+    pub cause: Cause,
+    is_tallied: bool,
+}
+
+/// What has ended a message.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum Cause {
+    /// The sender's last byte.
+    End,
+    /// Its share of this link, which was slower than the sender.
+    Share,
+    Abandonment {
+        was_delivered: bool,
+    },
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -63,68 +89,137 @@ struct Incoming {
     has_ended: bool,
 }
 
+/// The part of a [`Context`] that the receiving half needs while it is ahead of its host.
+struct Clock<'a> {
+    now: Time,
+    node: NodeId,
+    fabric: &'a Fabric,
+}
+
 impl Ingress {
     pub fn transfers(&self) -> usize {
         self.link.len()
     }
 
-    #[inline]
-    pub fn next_timer(&self) -> Time {
-        self.link.next_finish()
+    /// Returns the time of the next event or timer.
+    #[inline(always)]
+    pub fn next_step(&self) -> Time {
+        self.events.next_time().min(self.link.next_finish())
+    }
+
+    /// Returns when the workload must next be told of a message.
+    #[inline(always)]
+    pub fn next_report(&self) -> Time {
+        self.reports.get(self.reported).map_or(Time::NEVER, |it| it.at)
+    }
+
+    #[inline(always)]
+    pub fn due_report(&self, now: Time) -> Option<&Report> {
+        self.reports.get(self.reported).filter(|it| it.at <= now)
     }
 
     pub fn prefetch_tables(&self, bytes: usize) {
+        self.events.prefetch_all(bytes);
         self.link.prefetch_all(bytes);
         self.messages.prefetch_all(bytes);
-        prefetch_table(self.receipts.as_slices().0, bytes);
+        prefetch_table(&self.reports, bytes);
         prefetch_map(&self.connections, bytes);
     }
 
-    pub fn begin(
-        &mut self,
-        from: RemoteQp,
-        trailer: MessageTrailer,
-        bytes: Bytes,
-        is_tallied: bool,
-        outages: &Outages,
-        cx: &Context<'_>,
-    ) {
-        let idle = Connection { messages: Fifo::default(), state: State::Idle, is_tallied };
-        let connection = self.connections.entry(from).or_insert(idle);
-        if connection.state == State::Idle {
-            connection.state = if outages.separate(cx.node, from.0) {
-                State::Suspended { work_left: None }
-            } else {
-                self.link.add(cx.now, from, time_on_link(bytes, cx));
-                State::Receiving
-            };
+    /// Handles the events and timers before `until`, among which no outage may begin or end. Nothing else at this GPU
+    /// can affect them, so the host need not have got so far.
+    #[inline(never)]
+    pub fn run_before(&mut self, until: Time, outages: &Outages, cx: &Context<'_>) {
+        if self.next_step() < until {
+            self.forget_reports_before(self.next_step() - latency(cx));
         }
-        self.messages.push(&mut connection.messages, Incoming { trailer, bytes, has_ended: false });
-    }
-
-    /// Notes that the newest message of a connection has been sent in full, and returns it if it is
-    /// thereby delivered.
-    pub fn end(&mut self, from: RemoteQp, cx: &mut Context<'_>) -> Option<MessageTrailer> {
-        let connection = self.connections.get_mut(&from)?;
-        self.messages.newest_mut(connection.messages)?.has_ended = true;
-        (connection.state == State::AwaitingSender).then(|| self.deliver_oldest(from, cx))
-    }
-
-    /// Returns a message that is delivered now, because the link has had time for all of it.
-    pub fn take_delivered(&mut self, cx: &mut Context<'_>) -> Option<MessageTrailer> {
-        while let Some(from) = self.link.take_finished(cx.now) {
-            let connection = self.connections.get_mut(&from).expect("a transfer has a connection");
-            connection.state = State::AwaitingSender;
-            if self.messages.oldest(connection.messages)?.has_ended {
-                return Some(self.deliver_oldest(from, cx));
+        let cx = &mut Clock { now: Time::ZERO, node: cx.node, fabric: cx.fabric };
+        loop {
+            let finish = self.link.next_finish();
+            if let Some((at, event)) = self.events.pop_first_if(|it| it.0 <= finish && it.0 < until)
+            {
+                cx.now = at;
+                self.handle(event, outages, cx);
+            } else if finish < until {
+                cx.now = finish;
+                let from = self.link.take_finished(finish).expect("a transfer has finished");
+                self.on_received(from, cx);
+            } else {
+                return;
             }
         }
-        None
+    }
+
+    #[inline(always)]
+    fn handle(&mut self, event: TransferEvent, outages: &Outages, cx: &Clock<'_>) {
+        let from = (event.from, event.qp);
+        self.events_handled += 1;
+        match event.step {
+            TransferStep::Begin { trailer, bytes, is_tallied } => {
+                let idle = Connection { messages: Fifo::default(), state: State::Idle, is_tallied };
+                let connection = self.connections.entry(from).or_insert(idle);
+                if connection.state == State::Idle {
+                    connection.state = if outages.separate(cx.node, from.0) {
+                        State::Suspended { work_left: None }
+                    } else {
+                        self.link.add(cx.now, from, time_on_link(bytes, cx.fabric));
+                        State::Receiving
+                    };
+                }
+                let message = Incoming { trailer, bytes, has_ended: false };
+                self.messages.push(&mut connection.messages, message);
+            }
+            TransferStep::End => {
+                if let Some(connection) = self.connections.get_mut(&from)
+                    && let Some(newest) = self.messages.newest_mut(connection.messages)
+                {
+                    newest.has_ended = true;
+                    if connection.state == State::AwaitingSender {
+                        self.deliver_oldest(from, Cause::End, cx);
+                    }
+                }
+            }
+            TransferStep::Abandon { trailer, has_begun } => {
+                let was_delivered = has_begun && !self.abandon(from, event.sequence, cx);
+                let cause = Cause::Abandonment { was_delivered };
+                self.reports.push(Report { at: cx.now, from, trailer, cause, is_tallied: false });
+            }
+            TransferStep::Ack(_) => unreachable!("ACKs are for the sending half"),
+        }
+    }
+
+    /// Notes that the link has had time for all of a connection's oldest message.
+    #[inline(always)]
+    fn on_received(&mut self, from: RemoteQp, cx: &Clock<'_>) {
+        let connection = self.connections.get_mut(&from).expect("a transfer has a connection");
+        connection.state = State::AwaitingSender;
+        if self.messages.oldest(connection.messages).is_some_and(|it| it.has_ended) {
+            self.deliver_oldest(from, Cause::Share, cx);
+        }
+    }
+
+    /// Returns the message of the next report, which must be due. If that is a delivery, it is acknowledged.
+    #[inline(always)]
+    pub fn take_report(&mut self, cx: &mut Context<'_>) -> (MessageTrailer, Cause) {
+        let Report { from: (src, qp), ref mut trailer, cause, is_tallied, .. } =
+            self.reports[self.reported];
+        self.reported += 1;
+        let MessageTrailer { id, sequence, .. } = *trailer;
+        if matches!(cause, Cause::End | Cause::Share) {
+            if !is_tallied {
+                cx.record(Event::Delivered { id, src, qp, sequence });
+            }
+            let receipt = is_tallied.then_some(Receipt { id, at: cx.now });
+            cx.send_in_domain(src, qp, sequence, TransferStep::Ack(receipt));
+        }
+        let subscribers = std::mem::take(&mut trailer.subscribers);
+        (MessageTrailer { id, sequence, subscribers }, cause)
     }
 
     /// Discards a message that its sender has given up, and returns false if that is too late,
     /// because it has been delivered. A sender gives up its oldest message first.
-    pub fn abandon(&mut self, from: RemoteQp, sequence: u64, cx: &Context<'_>) -> bool {
+    #[cold]
+    fn abandon(&mut self, from: RemoteQp, sequence: u64, cx: &Clock<'_>) -> bool {
         let oldest = self.connections.get(&from).and_then(|it| self.messages.oldest(it.messages));
         let is_undelivered = oldest.is_some_and(|it| it.trailer.sequence == sequence);
         if is_undelivered {
@@ -145,7 +240,8 @@ impl Ingress {
                 }
                 (State::Suspended { work_left }, false) => {
                     let oldest = self.messages.oldest(connection.messages);
-                    let whole = time_on_link(oldest.expect("no connection is empty").bytes, cx);
+                    let whole =
+                        time_on_link(oldest.expect("no connection is empty").bytes, cx.fabric);
                     self.link.add(cx.now, from, work_left.unwrap_or(whole));
                     connection.state = State::Receiving;
                 }
@@ -163,40 +259,37 @@ impl Ingress {
         }
     }
 
-    fn deliver_oldest(
-        &mut self,
-        from @ (src, qp): RemoteQp,
-        cx: &mut Context<'_>,
-    ) -> MessageTrailer {
-        let (trailer @ MessageTrailer { id, sequence, .. }, is_tallied) =
-            self.remove_oldest(from, cx);
-        let receipt = is_tallied.then_some(Receipt { id, at: cx.now });
-        if let Some(receipt) = receipt {
-            self.forget_arrived_receipts(cx);
-            self.receipts.push_back((receipt, from, sequence));
-        } else {
-            cx.record(Event::Delivered { id, src, qp, sequence });
-        }
-        cx.send_in_domain(src, qp, sequence, TransferStep::Ack(receipt));
-        trailer
+    #[inline(always)]
+    fn deliver_oldest(&mut self, from: RemoteQp, cause: Cause, cx: &Clock<'_>) {
+        let (trailer, is_tallied) = self.remove_oldest(from, cx);
+        self.reports.push(Report { at: cx.now, from, trailer, cause, is_tallied });
     }
 
-    fn forget_arrived_receipts(&mut self, cx: &Context<'_>) {
-        while self.receipts.pop_front_if(|it| it.0.at + latency(cx) < cx.now).is_some() {}
+    /// Drops the reports that the workload has had before this `time`, if they are at least half of all.
+    #[inline(always)]
+    fn forget_reports_before(&mut self, time: Time) {
+        let old = self.reports[..self.reported].iter().take_while(|it| it.at < time);
+        if self.reports.get(self.reports.len() / 2).is_some_and(|it| it.at < time) {
+            self.reported -= self.reports.drain(..old.count()).len();
+        }
     }
 
     /// Records the deliveries of which the senders have not heard by the end of the run.
-    pub fn finish(mut self, cx: &mut Context<'_>) {
-        self.forget_arrived_receipts(cx);
-        for (Receipt { id, at }, (src, qp), sequence) in self.receipts {
-            let event = Event::Delivered { id, src, qp, sequence };
-            cx.out.records.push(Record { at, node: cx.node, event });
+    pub fn finish(self, cx: &mut Context<'_>) {
+        let latency = latency(cx);
+        for Report { at, from: (src, qp), trailer, is_tallied, .. } in self.reports {
+            if is_tallied && at + latency >= cx.now {
+                let event =
+                    Event::Delivered { id: trailer.id, src, qp, sequence: trailer.sequence };
+                cx.out.records.push(Record { at, node: cx.node, event });
+            }
         }
     }
 
     /// Removes the oldest message of a connection that is not on the link, and starts on the next. Returns
     /// also whether it is tallied.
-    fn remove_oldest(&mut self, from: RemoteQp, cx: &Context<'_>) -> (MessageTrailer, bool) {
+    #[inline(always)]
+    fn remove_oldest(&mut self, from: RemoteQp, cx: &Clock<'_>) -> (MessageTrailer, bool) {
         let connection = self.connections.get_mut(&from).expect("the connection has a message");
         let is_tallied = connection.is_tallied;
         let oldest = self.messages.pop(&mut connection.messages).expect("no connection is empty");
@@ -211,7 +304,7 @@ impl Ingress {
                 connection.state = State::Suspended { work_left: None };
             }
             (Some(next), _) => {
-                self.link.add(cx.now, from, time_on_link(next.bytes, cx));
+                self.link.add(cx.now, from, time_on_link(next.bytes, cx.fabric));
                 connection.state = State::Receiving;
             }
         }
@@ -228,7 +321,9 @@ impl Ingress {
         let mut on_link = Vec::from_iter(self.link.keys());
         on_link.sort_unstable();
         invariant!(
-            receiving.map(|(&from, _)| from).eq(on_link),
+            receiving.map(|(&from, _)| from).eq(on_link)
+                && self.events.iter().is_sorted()
+                && self.reported == self.reports.len(),
             "its scale-up link is not receiving the messages that have begun"
         );
         Ok(())

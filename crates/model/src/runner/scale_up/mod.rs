@@ -14,6 +14,10 @@
 //! A `coarse` unit needs only one event. So does a clear-to-send, whose 64 bytes would have a link for
 //! less than a nanosecond: it takes the latency, and no share of either link.
 //!
+//! Only deliveries and ACKs concern the workload. So the packet engine runs a link in *turns*: before the host
+//! runs, the receiving half handles all that has been sent to it, and lists the deliveries. The sending half
+//! catches up when a message is posted and when the turn ends. `journal/1300-a-link-that-runs-in-turns.md` has the measurements.
+//!
 //! A crash, a freeze or an isolation takes a GPU's link out of service, which all GPUs of the domain
 //! see at once, as both ends of a cable do. Transfers to and from that GPU are suspended, and go on
 //! when it is back, after a crash from their first bytes. No event is ever lost, so nothing is
@@ -39,19 +43,22 @@ use crate::census::MAX_WORK_OF_SCALE_UP_TRANSFER;
 use crate::context::Context;
 use crate::fabric::Fabric;
 use crate::fault::{Fault, FaultKind};
-use crate::ids::NodeId;
+use crate::ids::{DomainId, NodeId};
 use crate::invariants::{Checked, invariant};
 use crate::packet::{TransferEvent, TransferStep};
 use crate::prefetch::prefetch;
 use crate::timer_queue::TimerQueue;
 use crate::units::{Bytes, Duration, Time};
 use crate::workload::{Outcome, ReadyMessage, Role};
-use egress::Egress;
-use ingress::Ingress;
+use egress::{Ack, Egress};
+use ingress::{Cause, Ingress};
 
 /// Both directions of one GPU's scale-up link.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct ScaleUpLink {
+    domain: DomainId,
+    /// Whether a turn is under way, in which only deliveries and ACKs need timers.
+    is_in_turn: bool,
     egress: Egress,
     ingress: Ingress,
     outages: Outages,
@@ -84,8 +91,15 @@ enum OutageChange {
 impl ScaleUpLink {
     /// Returns the link of `host`, or `None` if that is in no domain.
     pub fn of(host: NodeId, fabric: &Fabric) -> Option<Self> {
-        fabric.topology.domain_of(host)?;
-        let mut link = Self::default();
+        let mut link = Self {
+            domain: fabric.topology.domain_of(host)?,
+            is_in_turn: false,
+            egress: Egress::default(),
+            ingress: Ingress::default(),
+            outages: Outages::default(),
+            changes: TimerQueue::default(),
+            work: Bytes::ZERO,
+        };
         for fault in fabric.faults.iter().filter(|it| fabric.topology.share_domain(host, it.node)) {
             let begin = match fault.kind {
                 FaultKind::Crash => OutageChange::Crash,
@@ -100,15 +114,48 @@ impl ScaleUpLink {
         Some(link)
     }
 
-    #[inline]
+    /// Returns whether `host` is in this link's domain.
+    #[inline(always)]
+    pub fn leads_to(&self, host: NodeId, fabric: &Fabric) -> bool {
+        fabric.topology.domain_of(host) == Some(self.domain)
+    }
+
+    #[inline(always)]
     pub fn next_timer(&self) -> Time {
-        self.egress.next_timer().min(self.ingress.next_timer()).min(self.changes.next_time())
+        let for_workload = self.egress.acks.next_time().min(self.ingress.next_report());
+        if self.is_in_turn { for_workload } else { for_workload.min(self.next_own_timer()) }
+    }
+
+    #[inline(never)]
+    fn next_own_timer(&self) -> Time {
+        self.egress.next_timer().min(self.ingress.next_step()).min(self.changes.next_time())
+    }
+
+    /// Takes an `event` from another GPU, which is due `at` this time.
+    #[inline(always)]
+    pub fn add_event(&mut self, at: Time, event: TransferEvent) {
+        match event {
+            TransferEvent { from, qp, sequence, step: TransferStep::Ack(receipt) } => {
+                self.egress.acks.add((at, Ack { from, qp, sequence, receipt }));
+            }
+            event => self.ingress.events.add((at, event)),
+        }
+    }
+
+    pub fn events_handled(&self) -> u64 {
+        self.egress.acks_handled + self.ingress.events_handled
     }
 
     /// Returns how many transfers have a share of either direction.
     #[inline]
-    pub fn transfers(&self) -> usize {
+    fn transfers(&self) -> usize {
         self.egress.transfers() + self.ingress.transfers()
+    }
+
+    /// Returns how many events and timers are pending.
+    #[inline]
+    pub fn pending_steps(&self) -> usize {
+        self.transfers() + self.egress.acks.len() + self.ingress.events.len()
     }
 
     /// Starts loading each table into the CPU cache that takes at most so many `bytes`.
@@ -159,7 +206,7 @@ impl ScaleUpLink {
     }
 
     /// Begins to send a message.
-    #[inline]
+    #[inline(always)]
     pub fn post(&mut self, ready: &ReadyMessage, cx: &mut Context<'_>) {
         self.work += ready.message.bytes.min(MAX_WORK_OF_SCALE_UP_TRANSFER);
         if matches!(
@@ -170,13 +217,26 @@ impl ScaleUpLink {
                 | Role::Joined { .. }
                 | Role::JoinedStep { .. }
         ) {
+            // The end of a unit concerns the workload.
+            self.end_turn(cx.now, cx);
             self.egress.post_unit(ready, cx);
         } else if ready.message.id.is_clear_to_send()
             && self.arrives_unhindered(ready.message.dst, cx)
         {
             cx.announce_unit(ready.message.dst, latency(cx), ready.outcome(ready.status));
         } else {
+            if self.is_in_turn {
+                self.egress.catch_up(cx.now, cx);
+            }
             self.egress.post(ready, &self.outages, self.has_outages(), cx);
+        }
+    }
+
+    /// Ends the turn, if one is under way, with all that is due before `until`.
+    #[inline(always)]
+    fn end_turn(&mut self, until: Time, cx: &mut Context<'_>) {
+        if std::mem::take(&mut self.is_in_turn) {
+            self.egress.catch_up(until, cx);
         }
     }
 
@@ -229,47 +289,82 @@ impl ScaleUpLink {
 }
 
 impl WorkloadRunner {
+    /// Begins a turn that lasts `until` then, if the link has anything to do in it and nothing can interrupt its
+    /// transfers. All earlier events must have been added. Returns whether [`Self::end_turn`] must follow.
+    #[inline(always)]
+    pub(crate) fn begin_turn(&mut self, until: Time, cx: &Context<'_>) -> bool {
+        let Some(link) = self.scale_up.as_deref_mut().filter(|_| self.scale_up_timer < until)
+        else {
+            return false;
+        };
+        link.is_in_turn = !link.has_outages() && link.egress.can_catch_up();
+        if link.is_in_turn {
+            link.ingress.run_before(until, &link.outages, cx);
+            self.scale_up_timer = link.next_timer();
+        }
+        link.is_in_turn
+    }
+
+    /// Ends the turn that was begun with this time `until`.
+    #[inline(always)]
+    pub(crate) fn end_turn(&mut self, until: Time, cx: &mut Context<'_>) {
+        if let Some(link) = &mut self.scale_up {
+            link.end_turn(until, cx);
+            self.scale_up_timer = link.next_timer();
+        }
+    }
+
+    /// Handles the ACKs that are due, and the deliveries that other GPUs' events cause, in the order of their
+    /// senders, connections and messages.
+    #[inline(always)]
+    pub(super) fn handle_transfer_events(&mut self, cx: &mut Context<'_>) {
+        while let Some(link) = self.scale_up.as_deref_mut() {
+            if !link.is_in_turn && link.ingress.next_step() <= cx.now {
+                link.ingress.run_before(cx.now + Duration::from_picos(1), &link.outages, cx);
+            }
+            let report = link.ingress.due_report(cx.now).filter(|it| it.cause != Cause::Share);
+            let report = report.map(|it| (it.from, it.trailer.sequence));
+            let is_next = |&(at, Ack { from, qp, sequence, .. }): &(Time, Ack)| {
+                at <= cx.now && report.is_none_or(|it| ((from, qp), sequence) < it)
+            };
+            if let Some((_, ack)) = link.egress.acks.pop_first_if(is_next) {
+                link.egress.on_ack(ack, &mut self.endings, cx);
+            } else if report.is_some() {
+                self.take_report(cx);
+            } else {
+                return self.scale_up_timer = link.next_timer();
+            }
+        }
+    }
+
     /// Ends the transfers that are complete now, and fails those that have been suspended too long.
     #[inline(never)]
     pub(super) fn run_scale_up_timers(&mut self, cx: &mut Context<'_>) {
-        let Some(link) = &mut self.scale_up else { return };
-        link.egress.finish_transfers(&mut self.endings, cx);
-        link.egress.give_up(&mut self.endings, cx);
-        while let Some(trailer) =
-            self.scale_up.as_mut().and_then(|it| it.ingress.take_delivered(cx))
-        {
-            self.deliver(&trailer, cx);
+        if let Some(link) = self.scale_up.as_mut().filter(|it| !it.is_in_turn) {
+            link.egress.finish_transfers(&mut self.endings, cx);
+            link.egress.give_up(&mut self.endings, cx);
+        }
+        while self.scale_up.as_ref().is_some_and(|it| it.ingress.next_report() <= cx.now) {
+            self.take_report(cx);
         }
         self.update_scale_up_timer();
     }
 
-    pub(super) fn update_scale_up_timer(&mut self) {
-        self.scale_up_timer = self.scale_up.as_ref().map_or(Time::NEVER, |it| it.next_timer());
+    /// Tells the workload of the next message that the receiving half has finished with.
+    #[inline(never)]
+    fn take_report(&mut self, cx: &mut Context<'_>) {
+        let Some(link) = &mut self.scale_up else { return };
+        match link.ingress.take_report(cx) {
+            (trailer, Cause::Abandonment { was_delivered }) => {
+                self.on_abandonment(&trailer, was_delivered, cx);
+            }
+            (trailer, _) => self.deliver(&trailer, cx),
+        }
     }
 
     #[inline(always)]
-    pub(super) fn handle_transfer_event(&mut self, event: TransferEvent, cx: &mut Context<'_>) {
-        let TransferEvent { from, qp, sequence, step } = event;
-        let link = self.scale_up.as_mut().expect("only the hosts of a domain get its events");
-        match step {
-            TransferStep::Begin { trailer, bytes, is_tallied } => {
-                link.ingress.begin((from, qp), trailer, bytes, is_tallied, &link.outages, cx);
-            }
-            TransferStep::End => {
-                if let Some(trailer) = link.ingress.end((from, qp), cx) {
-                    self.deliver(&trailer, cx);
-                }
-            }
-            TransferStep::Abandon { trailer, has_begun } => {
-                let was_delivered = has_begun && !link.ingress.abandon((from, qp), sequence, cx);
-                self.on_abandonment(&trailer, was_delivered, cx);
-            }
-            TransferStep::Ack(None) => link.egress.on_ack(qp, sequence, &mut self.endings, cx),
-            TransferStep::Ack(Some(receipt)) => {
-                link.egress.on_receipt((from, qp, sequence), receipt, &mut self.endings, cx);
-            }
-        }
-        self.update_scale_up_timer();
+    pub(super) fn update_scale_up_timer(&mut self) {
+        self.scale_up_timer = self.scale_up.as_ref().map_or(Time::NEVER, |it| it.next_timer());
     }
 }
 
@@ -293,11 +388,13 @@ fn in_order<K: Ord, V>(map: impl IntoIterator<Item = (K, V)>) -> impl Iterator<I
     entries.into_iter()
 }
 
+#[inline(always)]
 fn latency(cx: &Context<'_>) -> Duration {
     cx.fabric.topology.scale_up().expect("there is a domain").latency
 }
 
 /// Returns how long `bytes` take if they have a scale-up link to themselves.
-fn time_on_link(bytes: Bytes, cx: &Context<'_>) -> Duration {
-    cx.fabric.topology.scale_up().expect("there is a domain").time_to_send(bytes)
+#[inline(always)]
+fn time_on_link(bytes: Bytes, fabric: &Fabric) -> Duration {
+    fabric.topology.scale_up().expect("there is a domain").time_to_send(bytes)
 }

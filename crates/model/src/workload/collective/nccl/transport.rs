@@ -230,19 +230,20 @@ impl<'a> Transport<'a> {
         let (sender, index) = self.launch.locate(id);
         let (schedule, ids_per_slice) = (self.schedule, self.schedule.ids_per_slice());
         let (slice_number, in_slice) = (index / ids_per_slice, (index % ids_per_slice) as u16);
-        let max_slices = u64::from(schedule.max_slices);
+        let (max_slices, stripes) = (u64::from(schedule.max_slices), u16::from(schedule.stripes));
         let slice = slice_number % max_slices;
+        let leg = if in_slice < stripes { 0 } else { in_slice / stripes };
         Address {
             connection: ConnectionId::new(sender, (slice_number / max_slices) as u32),
             first_id: MessageId(id.0 - u64::from(in_slice) - slice * ids_per_slice),
             slice: slice as u32,
-            leg: (in_slice / u16::from(schedule.stripes)) as u8,
-            stripe: (in_slice % u16::from(schedule.stripes)) as u8,
+            leg: leg as u8,
+            stripe: (in_slice - leg * stripes) as u8,
         }
     }
 
     /// Iterates over the messages in which a `slice` takes a `leg`.
-    #[inline]
+    #[inline(always)]
     pub(super) fn stripes(
         &self,
         leg: Leg,
@@ -270,7 +271,7 @@ impl<'a> Transport<'a> {
     }
 
     /// Returns the message on a backward `leg` that lets the sender send `slice`.
-    #[inline]
+    #[inline(always)]
     pub(super) fn clear_to_send(
         &self,
         leg: Leg,
