@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::hint::cold_path;
+use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
 
 use super::Port;
+use super::by_priority::{ByPriority, Initial};
 use crate::context::Context;
 use crate::ids::{Priority, PrioritySet};
 use crate::record::{Event, PortTraffic, PriorityTotals};
@@ -28,8 +30,7 @@ pub(super) struct TrafficCounters {
 /// A port's counters for each priority, divided by how often they change.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct PriorityCounters {
-    /// Indexed by priority, so that counting a packet needs no search and follows no pointer.
-    per_packet: [PacketCounters; Priority::CLASSES],
+    per_packet: PacketCountersByPriority,
     /// All other counters, for only the priorities that have had such an event.
     per_event: Vec<PriorityTotals>,
     /// What has overflowed from the [`TrafficCounters`].
@@ -44,6 +45,53 @@ struct PacketCounters {
     /// Its bytes are as on the wire. It is out of date while the priority is the port's usual one.
     traffic: PortTraffic,
     marked_packets: u64,
+}
+
+impl Initial for PacketCounters {
+    const INITIAL: &Self = &Self {
+        traffic: PortTraffic {
+            sent_packets: 0,
+            sent_bytes: Bytes::ZERO,
+            received_packets: 0,
+            received_bytes: Bytes::ZERO,
+        },
+        marked_packets: 0,
+    };
+}
+
+/// Counting a packet of a priority that is in use by default needs no search and follows no pointer.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+struct PacketCountersByPriority {
+    roce: PacketCounters,
+    cnp: PacketCounters,
+    trimmed: PacketCounters,
+    others: ByPriority<PacketCounters>,
+}
+
+impl Index<Priority> for PacketCountersByPriority {
+    type Output = PacketCounters;
+
+    #[inline(always)]
+    fn index(&self, priority: Priority) -> &PacketCounters {
+        match priority {
+            Priority::ROCE => &self.roce,
+            Priority::CNP => &self.cnp,
+            Priority::TRIMMED => &self.trimmed,
+            _ => &self.others[priority],
+        }
+    }
+}
+
+impl IndexMut<Priority> for PacketCountersByPriority {
+    #[inline(always)]
+    fn index_mut(&mut self, priority: Priority) -> &mut PacketCounters {
+        match priority {
+            Priority::ROCE => &mut self.roce,
+            Priority::CNP => &mut self.cnp,
+            Priority::TRIMMED => &mut self.trimmed,
+            _ => &mut self.others[priority],
+        }
+    }
 }
 
 /// Adds to one of a port's narrow [`TrafficCounters`].
@@ -85,13 +133,13 @@ impl Port {
     /// Starts loading the counters that a packet changes if its `priority` is not the usual one.
     #[inline(always)]
     pub fn prefetch_counters(&self, priority: Priority) {
-        crate::prefetch(&self.cold.counters.per_packet[priority.index()].traffic);
+        crate::prefetch(&self.cold.counters.per_packet[priority].traffic);
     }
 
     /// Counts a packet that a switch has marked with ECN, or that a NIC has received with a mark.
     #[inline(always)]
     pub fn count_marked(&mut self, priority: Priority) {
-        self.cold.counters.per_packet[priority.index()].marked_packets += 1;
+        self.cold.counters.per_packet[priority].marked_packets += 1;
     }
 
     /// Counts a packet that the watchdog has discarded as it arrived.
@@ -130,7 +178,7 @@ impl Port {
         self.count_plain_departure(on_wire);
         if priority != self.usual_priority {
             cold_path();
-            let traffic = &mut self.cold.counters.per_packet[priority.index()].traffic;
+            let traffic = &mut self.cold.counters.per_packet[priority].traffic;
             traffic.sent_packets += 1;
             traffic.sent_bytes.0 += on_wire.0;
             if traffic.sent_packets.is_multiple_of(PACKETS_BETWEEN_REVIEWS) {
@@ -145,7 +193,7 @@ impl Port {
         self.count_plain_arrival(on_wire);
         if priority != self.usual_priority {
             cold_path();
-            let traffic = &mut self.cold.counters.per_packet[priority.index()].traffic;
+            let traffic = &mut self.cold.counters.per_packet[priority].traffic;
             traffic.received_packets += 1;
             traffic.received_bytes.0 += on_wire.0;
             if traffic.received_packets.is_multiple_of(PACKETS_BETWEEN_REVIEWS) {
@@ -160,7 +208,7 @@ impl Port {
         let packets = |traffic: PortTraffic| traffic.sent_packets + traffic.received_packets;
         let usual = self.traffic_of(self.usual_priority);
         if packets(self.traffic_of(candidate)) > packets(usual) {
-            self.cold.counters.per_packet[self.usual_priority.index()].traffic = usual;
+            self.cold.counters.per_packet[self.usual_priority].traffic = usual;
             self.usual_priority = candidate;
             self.update_plainness();
         }
@@ -168,7 +216,7 @@ impl Port {
 
     /// Returns the traffic of one priority, with bytes as on the wire.
     fn traffic_of(&self, priority: Priority) -> PortTraffic {
-        let counted = |priority: Priority| self.cold.counters.per_packet[priority.index()].traffic;
+        let counted = |priority: Priority| self.cold.counters.per_packet[priority].traffic;
         if priority != self.usual_priority {
             return counted(priority);
         }
@@ -197,7 +245,7 @@ impl Port {
                 totals.received_packets = traffic.received_packets;
                 totals.received_bytes = traffic.received_bytes - gap * traffic.received_packets;
             }
-            let marked = self.cold.counters.per_packet[priority.index()].marked_packets;
+            let marked = self.cold.counters.per_packet[priority].marked_packets;
             if marked > 0 {
                 PriorityTotals::find_or_add(&mut all, priority).marked_packets = marked;
             }

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::by_priority::{ByPriority, Initial};
 use crate::ids::{Priority, PrioritySet};
 use crate::settings::Settings;
 use crate::units::Bytes;
@@ -11,16 +12,20 @@ use crate::units::Bytes;
 pub(super) struct WfqScheduler {
     /// For each priority, its virtual finish time: the bytes that it has sent while others were
     /// waiting, divided by its weight.
-    served: [u64; Priority::COUNT],
+    served: ByPriority<u64>,
     /// The virtual start time of the last packet that was chosen. A priority that was idle or
     /// paused starts from here, so that it gains no credit for that time.
     virtual_time: u64,
 }
 
+impl Initial for u64 {
+    const INITIAL: &Self = &0;
+}
+
 impl WfqScheduler {
     /// Returns the priority in `ready` that has the earliest virtual start time.
     pub fn choose(&self, ready: PrioritySet) -> Option<Priority> {
-        ready.iter().min_by_key(|priority| self.served[priority.index()].max(self.virtual_time))
+        ready.iter().min_by_key(|&priority| self.served[priority].max(self.virtual_time))
     }
 
     /// Charges `priority` for a packet of so many `bytes` that it sent while others were waiting.
@@ -44,7 +49,7 @@ impl WfqScheduler {
         } else {
             (bytes.0 << 16) / weight(priority)
         };
-        let served = &mut self.served[priority.index()];
+        let served = &mut self.served[priority];
         self.virtual_time = self.virtual_time.max(*served);
         *served = self.virtual_time + cost;
     }

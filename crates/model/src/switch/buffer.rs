@@ -169,7 +169,7 @@ impl SharedBuffer {
                 ..IngressPg::default()
             }
         });
-        let mut pgs = TrackedTable::new(pgs.collect());
+        let mut pgs = TrackedTable::new(PortPriorityTable::new(pgs.collect()));
         for (port, (escape_xoff, headroom)) in (0..).map(PortId).zip(fabric.escape_buffers(id)) {
             *pgs.occupied((port, Priority::ESCAPE)) = IngressPg {
                 headroom_size: escape_xoff + headroom,
@@ -185,7 +185,7 @@ impl SharedBuffer {
             held: Bytes::ZERO,
             peak: Bytes::ZERO,
             pgs,
-            headroom_peaks: PortPriorityTable::new(vec![Bytes::ZERO; headroom_limits.len()]),
+            headroom_peaks: PortPriorityTable::filled(headroom_limits.len(), Bytes::ZERO),
             least_threshold: Threshold::new(
                 alphas.iter().copied().fold(f64::MAX, f64::min),
                 settings,

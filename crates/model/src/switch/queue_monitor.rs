@@ -27,7 +27,7 @@ impl QueueMonitor {
     pub fn new(ports: usize) -> Self {
         Self {
             next_sample: Time::NEVER,
-            earlier_peaks: PortPriorityTable::new(vec![Bytes::ZERO; ports]),
+            earlier_peaks: PortPriorityTable::filled(ports, Bytes::ZERO),
             sampled: Vec::new(),
             busy_since: vec![Time::ZERO; ports],
             filled: vec![None; ports],

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use super::port_priority_table::{PgId, QueueId};
+use super::port_priority_table::{PgId, PortPriorityTable, QueueId};
 use super::tracked_table::{Listing, Tracked, TrackedTable};
 use crate::descriptor::Descriptor;
 use crate::ids::{PortId, Priority};
@@ -171,7 +171,7 @@ pub(super) struct Popped {
 impl Queues {
     pub fn new(ports: usize) -> Self {
         Self {
-            queues: TrackedTable::new(vec![Queue::default(); ports]),
+            queues: TrackedTable::new(PortPriorityTable::filled(ports, Queue::default())),
             censuses: Censuses::default(),
         }
     }

@@ -20,15 +20,14 @@ pub(super) struct TrackedTable<T> {
 }
 
 /// A cell that has room for the table's flag, which saves a look at another cache line.
-pub(super) trait Tracked {
+pub(super) trait Tracked: Clone {
     /// Whether the cell is in the list of those in use. It must be false in a new cell.
     fn is_listed(&mut self) -> &mut bool;
 }
 
-impl<T: Clone> TrackedTable<T> {
-    /// Gives every priority of each port that port's value.
-    pub fn new(by_port: Vec<T>) -> Self {
-        Self { cells: PortPriorityTable::new(by_port), in_use: Vec::new() }
+impl<T> TrackedTable<T> {
+    pub fn new(cells: PortPriorityTable<T>) -> Self {
+        Self { cells, in_use: Vec::new() }
     }
 }
 
@@ -71,18 +70,24 @@ impl<T: Tracked> TrackedTable<T> {
     ) -> Checked {
         for index in (0..self.in_use.len()).rev() {
             let cell_id = self.in_use[index];
-            if !check(cell_id, &mut self.cells[cell_id])? {
-                *self.cells[cell_id].is_listed() = false;
+            let cell = match self.cells.has_row(cell_id.1) {
+                true => &mut self.cells[cell_id],
+                // Checking a copy keeps the row from being allocated.
+                false => &mut self.cells[cell_id].clone(),
+            };
+            if check(cell_id, cell)? {
+                *self.cells[cell_id].is_listed() = true;
+            } else {
+                *cell.is_listed() = false;
                 self.in_use.swap_remove(index);
             }
         }
         Ok(())
     }
 
-    /// Makes the next [`Self::check_in_use`] look at every cell.
+    /// Makes [`Self::check_in_use`], which must follow at once, look at every cell.
     pub fn list_all(&mut self) {
         self.in_use = self.cells.cell_ids().collect();
-        self.in_use.iter().for_each(|&cell_id| *self.cells[cell_id].is_listed() = true);
     }
 }
 
