@@ -9,6 +9,9 @@ use crate::packet::MessageTrailer;
 use crate::prefetch::{prefetch, prefetch_start};
 use crate::units::Bytes;
 
+/// So many of the packets with the highest offsets are searched one by one.
+const NEWEST_PACKETS: usize = 12;
+
 /// The packets that wait beyond a gap.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[repr(C, align(64))]
@@ -77,8 +80,14 @@ impl ReorderBuffer {
     /// Returns the index of the packet at `offset`, or else the index at which it belongs.
     #[inline(always)]
     fn search(&self, offset: Bytes) -> Result<usize, usize> {
-        if self.packets.back().is_none_or(|&(last, _)| last < offset) {
-            return Err(self.packets.len());
+        // A packet has seldom been overtaken by many, and the newest are in the cache.
+        for (index, &(other, _)) in self.packets.iter().enumerate().rev().take(NEWEST_PACKETS) {
+            if other <= offset {
+                return if other == offset { Ok(index) } else { Err(index + 1) };
+            }
+        }
+        if self.packets.front().is_none_or(|&(first, _)| offset < first) {
+            return Err(0);
         }
         self.packets.binary_search_by_key(&offset, |&(offset, _)| offset)
     }

@@ -32,6 +32,9 @@ pub(super) struct Scoreboard {
     in_flight: Bytes,
     /// First copies are sent in the order of `packets`. None before this index is still in flight.
     first_copies_from: u32,
+    /// How far the packet that was last reported selectively lay beyond the first, which is only a hint for prefetching.
+    #[serde(skip)]
+    last_early: u16,
     /// Whether the next packet is a tail loss probe, which may be sent even if the congestion
     /// window is full.
     is_probing: bool,
@@ -89,6 +92,7 @@ impl Scoreboard {
             packets: VecDeque::new(),
             newest_offset: Bytes::ZERO,
             first_copies_from: 0,
+            last_early: 0,
             resends: VecDeque::new(),
             oldest_sent_at: Time::NEVER,
             lost: BTreeSet::new(),
@@ -192,6 +196,7 @@ impl Scoreboard {
     #[inline(never)]
     pub fn on_early(&mut self, offset: Bytes, full_span: Bytes) -> Bytes {
         let Some(index) = self.index_of(offset, full_span) else { return Bytes::ZERO };
+        self.last_early = index as u16;
         let packet = &mut self.packets[index];
         let before = *packet;
         packet.has_arrived = true;
@@ -368,6 +373,11 @@ impl Scoreboard {
     pub fn prefetch_oldest(&self) {
         for index in [0, 2, 4, 7, 9, self.first_copies_from as usize + 2] {
             self.packets.get(index).map(|packet| &packet.offset).map(prefetch);
+        }
+        if self.last_early > 9 {
+            for index in (usize::from(self.last_early) - 2..).step_by(2).take(6) {
+                self.packets.get(index).map(|packet| &packet.offset).map(prefetch);
+            }
         }
     }
 
