@@ -151,9 +151,11 @@ impl LeafDistances {
         if a == b {
             return Some(PathLength::default());
         }
-        let row = &self.rows[self.class_of(a) as usize];
-        let index = row.binary_search_by_key(&self.class_of(b), |&(class, _)| class).ok()?;
-        Some(row[index].1)
+        let (row, class) = (&self.rows[self.class_of(a) as usize], self.class_of(b));
+        // The classes of leaves usually have consecutive numbers.
+        let guess = row.get(class.wrapping_sub(row.first()?.0) as usize).filter(|it| it.0 == class);
+        let search = || row.get(row.binary_search_by_key(&class, |it| it.0).ok()?);
+        Some(guess.or_else(search)?.1)
     }
 }
 

@@ -177,19 +177,25 @@ impl Condenser {
     ) {
         let all = batch.records.par_iter().enumerate().with_min_len(RECORDS_PER_TASK);
         let others = all.filter(|(_, record)| owner(record).is_none());
-        let mut kept: Vec<_> =
-            others.map(|(at, &record)| (at, Cow::Borrowed(record), true)).collect();
+        let mut kept: Vec<_> = others.map(|(at, _)| (at as u32, true, None)).collect();
+        // A record is large, so only those that the shards have made are moved, and they are boxed.
+        let made = |record| match record {
+            Cow::Borrowed(_) => None,
+            Cow::Owned(record) => Some(Box::new(record)),
+        };
         let mut transfers = Vec::new();
         for mut output in outputs {
-            kept.extend(output.records.into_iter().map(|(at, record)| (at, record, true)));
-            kept.extend(output.thinned.into_iter().map(|(at, record)| (at, record, false)));
+            kept.extend(output.records.into_iter().map(|(at, it)| (at as u32, true, made(it))));
+            kept.extend(output.thinned.into_iter().map(|(at, it)| (at as u32, false, made(it))));
             transfers.append(&mut output.transfers);
             self.paths = self.paths.saturating_add(output.paths);
             self.slowdowns.add(output.slowdowns);
         }
         self.slowdowns.compact_if_large();
-        kept.sort_by_cached_key(|&(position, ..)| position);
-        for (_, record, is_wanted) in kept {
+        kept.sort_by_key(|&(position, ..)| position);
+        for (position, is_wanted, made) in kept {
+            let of_batch = Cow::Borrowed(batch.records[position as usize]);
+            let record = made.map_or(of_batch, |it| Cow::Owned(*it));
             self.incasts.release(record.at, |it| remainder.records.push(Cow::Owned(it)));
             self.incasts.observe(&record, fabric);
             self.losses.observe(&record, batch.route_changes, &mut remainder.totals.losses);
