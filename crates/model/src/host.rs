@@ -81,7 +81,7 @@ impl Host {
 
     /// Takes an out-of-band event that is due `at` this time.
     #[inline(always)]
-    pub fn add_event(&mut self, at: Time, event: OutOfBandEvent) {
+    pub fn add_event(&mut self, at: Time, event: &OutOfBandEvent) {
         self.runner.add_event(at, event);
         self.nic.advance_host_timer(at);
     }
@@ -231,7 +231,7 @@ impl Device for Host {
             }
             Frame::Pfc(frame) => self.nic.receive_pfc(port, *frame, cx),
             Frame::Control(control) => self.nic.receive_control(port, &control, cx),
-            Frame::OutOfBand(event) => self.add_event(cx.now, *event),
+            Frame::OutOfBand(event) => self.add_event(cx.now, &event),
         }
     }
 

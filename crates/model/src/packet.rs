@@ -248,7 +248,7 @@ pub(crate) enum OutOfBandEvent {
 }
 
 /// An out-of-band event on its way to a host. Unlike an [`Arrival`], it needs no allocation.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct HostEvent {
     /// When the host handles it.
     pub at: Time,

@@ -165,8 +165,9 @@ impl WorkloadRunner {
             record_waits(ready, cx);
             match &mut self.scale_up {
                 Some(link) if link.leads_to(message.dst, cx.fabric) => {
-                    link.post(ready, cx);
-                    self.scale_up_timer = link.next_timer();
+                    if link.post(ready, cx) {
+                        self.scale_up_timer = link.next_timer();
+                    }
                 }
                 _ => {
                     if cx.fabric.records_postings {

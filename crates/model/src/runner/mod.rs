@@ -166,13 +166,13 @@ impl WorkloadRunner {
     /// If `arrival` is a frame of a link.
     pub fn receive(&mut self, arrival: Arrival) {
         let Frame::OutOfBand(event) = arrival.frame else { panic!("a workload has no links") };
-        self.add_event(arrival.at, *event);
+        self.add_event(arrival.at, &event);
     }
 
     /// Does as [`Self::receive`], for one of [`Outbox::events`].
     #[inline]
     pub fn receive_event(&mut self, event: HostEvent) {
-        self.add_event(event.at, event.event);
+        self.add_event(event.at, &event.event);
     }
 
     /// Tells the runner that all of a `message` to its host has arrived.
@@ -279,21 +279,21 @@ impl WorkloadRunner {
 /// those of its NIC.
 impl WorkloadRunner {
     #[inline(always)]
-    pub(crate) fn add_event(&mut self, at: Time, event: OutOfBandEvent) {
+    pub(crate) fn add_event(&mut self, at: Time, event: &OutOfBandEvent) {
         match event {
             OutOfBandEvent::Transfer(event) => {
                 let link = self.scale_up.as_mut().expect("only a domain's hosts get its events");
                 link.add_event(at, event);
                 self.scale_up_timer = self.scale_up_timer.min(at);
             }
-            OutOfBandEvent::UnitEnded(outcome) => self.ended_units.add((at, outcome)),
+            OutOfBandEvent::UnitEnded(outcome) => self.ended_units.add((at, *outcome)),
             event => self.add_other_event(at, event),
         }
     }
 
     #[inline(never)]
-    fn add_other_event(&mut self, at: Time, event: OutOfBandEvent) {
-        self.out_of_band_events.add((at, event));
+    fn add_other_event(&mut self, at: Time, event: &OutOfBandEvent) {
+        self.out_of_band_events.add((at, event.clone()));
     }
 
     #[inline]

@@ -15,7 +15,7 @@ pub(crate) struct SortedQueue<T> {
     removed: usize,
 }
 
-/// An item that is out of order is first compared with so many of the greatest, one by one.
+/// An item that belongs among so many of the greatest is compared with them one by one.
 const NEAR_THE_END: usize = 8;
 
 impl<T> Default for SortedQueue<T> {
@@ -34,10 +34,10 @@ impl<T: Ord + Clone> SortedQueue<T> {
         } else if self.items.len() == self.items.capacity() {
             self.make_room();
         }
-        let is_in_order = self.items.last().is_none_or(|last| *last <= item);
-        self.items.push(item);
-        if !is_in_order {
-            self.place_last();
+        if self.items.last().is_none_or(|last| *last <= item) {
+            self.items.push(item);
+        } else {
+            self.insert(item);
         }
     }
 
@@ -57,22 +57,30 @@ impl<T: Ord + Clone> SortedQueue<T> {
         }
     }
 
-    /// Moves the last item to its place among the others.
+    /// Adds an `item` that is less than the greatest.
     #[inline(never)]
-    fn place_last(&mut self) {
-        let Some(item) = self.items.pop() else { return };
+    fn insert(&mut self, item: T) {
         let others = self.as_slice();
-        let place = match others.iter().rev().take(NEAR_THE_END).position(|it| *it <= item) {
-            Some(greater) => others.len() - greater,
-            None => others[..others.len().saturating_sub(NEAR_THE_END)]
-                .partition_point(|it| *it <= item),
-        };
-        if place == 0 && self.removed > 0 {
-            self.removed -= 1;
-            self.items[self.removed] = item;
-        } else {
-            self.items.insert(self.removed + place, item);
+        if let Some(near) = others.len().checked_sub(NEAR_THE_END)
+            && item < others[near]
+        {
+            let place = others[..near].partition_point(|it| *it <= item);
+            if place == 0 && self.removed > 0 {
+                self.removed -= 1;
+                self.items[self.removed] = item;
+            } else {
+                self.items.insert(self.removed + place, item);
+            }
+            return;
         }
+        self.items.push(item.clone());
+        let items = &mut self.items[self.removed..];
+        let mut place = items.len() - 1;
+        while place > 0 && item < items[place - 1] {
+            items[place] = items[place - 1].clone();
+            place -= 1;
+        }
+        items[place] = item;
     }
 
     /// Returns the items in order.

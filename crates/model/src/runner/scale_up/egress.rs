@@ -8,9 +8,10 @@ use serde::{Deserialize, Serialize};
 use super::coarse::Units;
 use super::fair_share::FairShare;
 use super::fifos::{Fifo, Fifos};
+use super::ingress::RemoteQp;
 use super::{Outages, prefetch_map, time_on_link};
 use crate::context::Context;
-use crate::ids::{NodeId, Priority, QpId};
+use crate::ids::{NodeId, QpId};
 use crate::invariants::{Checked, invariant};
 use crate::message::ChannelKind;
 use crate::packet::{MessageTrailer, Receipt, TransferStep};
@@ -32,8 +33,8 @@ pub(super) struct Egress {
     pub units: Units,
     connections: Connections,
     messages: Fifos<Posted>,
-    /// The long-lived connection for each destination, priority and channel.
-    by_destination: FxHashMap<(NodeId, Priority, u8), QpId>,
+    /// The long-lived connection for each destination, priority and channel, which are packed into one word.
+    by_destination: FxHashMap<u64, QpId>,
     unfinished_messages: usize,
     /// When to look for messages that have been suspended for too long.
     give_up_timers: TimerQueue<QpId>,
@@ -42,8 +43,8 @@ pub(super) struct Egress {
 /// A [`TransferStep::Ack`], with the other fields of its event.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Ack {
-    pub from: NodeId,
-    pub qp: QpId,
+    /// The receiver, and the connection to it.
+    pub from: RemoteQp,
     pub sequence: u64,
     pub receipt: Option<Receipt>,
 }
@@ -137,10 +138,11 @@ impl Egress {
         let unused = QpId::scale_up(self.connections.closed + self.connections.open.len() as u32);
         let qp = match cx.fabric.settings.nic.qps {
             QpCount::PerMessage => unused,
-            QpCount::PerPair(_) => *self
-                .by_destination
-                .entry((message.dst, message.priority, channel))
-                .or_insert(unused),
+            QpCount::PerPair(_) => {
+                let class = u16::from_be_bytes([message.priority.into(), channel]);
+                let key = u64::from(message.dst.0) << u16::BITS | u64::from(class);
+                *self.by_destination.entry(key).or_insert(unused)
+            }
         };
         if qp == unused {
             let is_suspended = outages.separate(cx.node, message.dst);
@@ -162,13 +164,14 @@ impl Egress {
         let posting = Posting { start: cx.now, qp, sequence: connection.next_sequence };
         connection.next_sequence += 1;
         let subscribers = ready.subscribers.clone();
-        self.messages.push(&mut connection.unsent, Posted { message, subscribers, posting });
+        let posted = Posted { message, subscribers, posting };
         self.unfinished_messages += 1;
         if connection.is_suspended() {
             self.give_up_timers.add(cx.now + connection.give_up_after(cx), qp);
-        } else if !connection.has_begun {
-            connection.send_current(&self.messages, &mut self.link, cx);
+        } else if connection.unsent.is_empty() {
+            connection.send(&posted, &mut self.link, cx);
         }
+        self.messages.push(&mut connection.unsent, posted);
     }
 
     #[inline]
@@ -187,6 +190,13 @@ impl Egress {
     /// or after another joins in the same instant changes no share.
     #[inline(always)]
     pub fn catch_up(&mut self, until: Time, cx: &mut Context<'_>) {
+        if self.link.next_finish() < until {
+            self.finish_messages_before(until, cx);
+        }
+    }
+
+    #[inline(never)]
+    fn finish_messages_before(&mut self, until: Time, cx: &mut Context<'_>) {
         while self.link.next_finish() < until {
             let cx = &mut Context { now: self.link.next_finish(), out: cx.out, ..*cx };
             match self.link.take_finished(cx.now) {
@@ -225,7 +235,8 @@ impl Egress {
     /// Handles an acknowledgement. One for a message that has been given up is ignored.
     #[inline(never)]
     pub fn on_ack(&mut self, ack: Ack, endings: &mut Endings, cx: &mut Context<'_>) {
-        let Ack { from, qp, sequence, receipt } = ack;
+        let Ack { from, sequence, receipt } = ack;
+        let (from, qp) = (from.host(), from.qp());
         self.acks_handled += 1;
         if let Some(receipt) = receipt {
             self.on_receipt((from, qp, sequence), receipt, endings, cx);
@@ -422,13 +433,20 @@ impl Connection {
     }
 
     /// Starts or resumes the transfer of the current message, if there is one.
+    #[inline(never)]
     fn send_current(
         &mut self,
         messages: &Fifos<Posted>,
         link: &mut FairShare<Transfer>,
         cx: &mut Context<'_>,
     ) {
-        let Some(current) = messages.oldest(self.unsent) else { return };
+        if let Some(current) = messages.oldest(self.unsent) {
+            self.send(current, link, cx);
+        }
+    }
+
+    #[inline(always)]
+    fn send(&mut self, current: &Posted, link: &mut FairShare<Transfer>, cx: &mut Context<'_>) {
         let Posting { qp, sequence, .. } = current.posting;
         let bytes = current.message.bytes;
         if !std::mem::replace(&mut self.has_begun, true) {

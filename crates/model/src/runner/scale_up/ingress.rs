@@ -1,5 +1,7 @@
 //! The receiving half of a GPU's scale-up link.
 
+use std::collections::BTreeMap;
+
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -8,23 +10,45 @@ use super::fifos::{Fifo, Fifos};
 use super::{Outages, in_order, latency, prefetch_map, time_on_link};
 use crate::context::Context;
 use crate::fabric::Fabric;
-use crate::ids::{NodeId, QpId};
+use crate::ids::{MessageId, NodeId, QpId};
 use crate::invariants::{Checked, invariant};
 use crate::packet::{MessageTrailer, Receipt, TransferEvent, TransferStep};
 use crate::prefetch::prefetch_table;
 use crate::record::{Event, Record};
 use crate::settings::QpCount;
 use crate::units::{Bytes, Duration, Time};
-use crate::workload::SortedQueue;
+use crate::workload::{SortedQueue, Subscribers};
 
-/// A connection to this GPU: its sender, and the number that the sender gave it.
-pub(super) type RemoteQp = (NodeId, QpId);
+/// A connection to this GPU: its sender, and the number that the sender gave it. It is ordered in that way, and takes
+/// one word so that it is quick to compare and to hash.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(super) struct RemoteQp(u64);
+
+impl RemoteQp {
+    #[inline(always)]
+    pub fn new(host: NodeId, qp: QpId) -> Self {
+        Self(u64::from(host.0) << u32::BITS | u64::from(qp.0))
+    }
+
+    #[inline(always)]
+    pub fn host(self) -> NodeId {
+        NodeId((self.0 >> u32::BITS) as u32)
+    }
+
+    #[inline(always)]
+    pub fn qp(self) -> QpId {
+        QpId(self.0 as u32)
+    }
+}
 
 /// The messages that other GPUs of the domain have begun to send to this one.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Ingress {
     /// The senders' events that are on their way here.
-    pub events: SortedQueue<(Time, TransferEvent)>,
+    notices: SortedQueue<(Time, Notice)>,
+    /// The subscribers of those messages that have any, by the connection, the sequence number and the step that
+    /// has named them.
+    subscribers: BTreeMap<(RemoteQp, u64, Step), Subscribers>,
     pub events_handled: u64,
     /// The connections whose oldest message is being received.
     link: FairShare<RemoteQp>,
@@ -37,12 +61,32 @@ pub(super) struct Ingress {
     reported: usize,
 }
 
+/// A [`TransferEvent`] from a sender, as plain data. The two have the same order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Notice {
+    from: RemoteQp,
+    sequence: u64,
+    step: Step,
+    id: MessageId,
+    bytes: Bytes,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Step {
+    Begin,
+    BeginTallied,
+    End,
+    AbandonUnbegun,
+    Abandon,
+}
+
 /// A message that has been delivered, or that its sender has given up.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Report {
     at: Time,
     pub from: RemoteQp,
-    pub trailer: MessageTrailer,
+    pub sequence: u64,
+    id: MessageId,
     pub cause: Cause,
     is_tallied: bool,
 }
@@ -81,9 +125,10 @@ enum State {
     Suspended { work_left: Option<Duration> },
 }
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 struct Incoming {
-    trailer: MessageTrailer,
+    id: MessageId,
+    sequence: u64,
     bytes: Bytes,
     /// Whether the sender has sent the last byte.
     has_ended: bool,
@@ -101,10 +146,42 @@ impl Ingress {
         self.link.len()
     }
 
+    pub fn pending_events(&self) -> usize {
+        self.notices.len()
+    }
+
+    /// Takes a sender's `event`, which is due `at` this time.
+    #[inline(always)]
+    pub fn add_event(&mut self, at: Time, event: &TransferEvent) {
+        let (from, sequence) = (RemoteQp::new(event.from, event.qp), event.sequence);
+        let (step, id, bytes) = match &event.step {
+            TransferStep::Begin { trailer, bytes, is_tallied } => {
+                self.keep_subscribers((from, sequence, Step::Begin), trailer);
+                (if *is_tallied { Step::BeginTallied } else { Step::Begin }, trailer.id, *bytes)
+            }
+            TransferStep::Abandon { trailer, has_begun } => {
+                self.keep_subscribers((from, sequence, Step::Abandon), trailer);
+                let step = if *has_begun { Step::Abandon } else { Step::AbandonUnbegun };
+                (step, trailer.id, Bytes::ZERO)
+            }
+            TransferStep::End => (Step::End, MessageId(0), Bytes::ZERO),
+            TransferStep::Ack(_) => unreachable!("ACKs are for the sending half"),
+        };
+        self.notices.add((at, Notice { from, sequence, step, id, bytes }));
+    }
+
+    #[inline(always)]
+    fn keep_subscribers(&mut self, key: (RemoteQp, u64, Step), trailer: &MessageTrailer) {
+        if !trailer.subscribers.is_empty() {
+            std::hint::cold_path();
+            self.subscribers.insert(key, trailer.subscribers.clone());
+        }
+    }
+
     /// Returns the time of the next event or timer.
     #[inline(always)]
     pub fn next_step(&self) -> Time {
-        self.events.next_time().min(self.link.next_finish())
+        self.notices.next_time().min(self.link.next_finish())
     }
 
     /// Returns when the workload must next be told of a message.
@@ -119,7 +196,7 @@ impl Ingress {
     }
 
     pub fn prefetch_tables(&self, bytes: usize) {
-        self.events.prefetch_all(bytes);
+        self.notices.prefetch_all(bytes);
         self.link.prefetch_all(bytes);
         self.messages.prefetch_all(bytes);
         prefetch_table(&self.reports, bytes);
@@ -136,14 +213,19 @@ impl Ingress {
         let cx = &mut Clock { now: Time::ZERO, node: cx.node, fabric: cx.fabric };
         loop {
             let finish = self.link.next_finish();
-            if let Some((at, event)) = self.events.pop_first_if(|it| it.0 <= finish && it.0 < until)
-            {
+            let is_next = |&(at, _): &(Time, Notice)| at <= finish && at < until;
+            if let Some((at, notice)) = self.notices.pop_first_if(is_next) {
                 cx.now = at;
-                self.handle(event, outages, cx);
+                self.events_handled += 1;
+                match notice.step {
+                    Step::Begin | Step::BeginTallied => self.begin(notice, outages, cx),
+                    Step::End => self.finish_part(notice.from, Cause::End, cx),
+                    Step::AbandonUnbegun | Step::Abandon => self.abandon(notice, cx),
+                }
             } else if finish < until {
                 cx.now = finish;
                 let from = self.link.take_finished(finish).expect("a transfer has finished");
-                self.on_received(from, cx);
+                self.finish_part(from, Cause::Share, cx);
             } else {
                 return;
             }
@@ -151,89 +233,100 @@ impl Ingress {
     }
 
     #[inline(always)]
-    fn handle(&mut self, event: TransferEvent, outages: &Outages, cx: &Clock<'_>) {
-        let from = (event.from, event.qp);
-        self.events_handled += 1;
-        match event.step {
-            TransferStep::Begin { trailer, bytes, is_tallied } => {
-                let idle = Connection { messages: Fifo::default(), state: State::Idle, is_tallied };
-                let connection = self.connections.entry(from).or_insert(idle);
-                if connection.state == State::Idle {
-                    connection.state = if outages.separate(cx.node, from.0) {
-                        State::Suspended { work_left: None }
-                    } else {
-                        self.link.add(cx.now, from, time_on_link(bytes, cx.fabric));
-                        State::Receiving
-                    };
-                }
-                let message = Incoming { trailer, bytes, has_ended: false };
-                self.messages.push(&mut connection.messages, message);
-            }
-            TransferStep::End => {
-                if let Some(connection) = self.connections.get_mut(&from)
-                    && let Some(newest) = self.messages.newest_mut(connection.messages)
-                {
-                    newest.has_ended = true;
-                    if connection.state == State::AwaitingSender {
-                        self.deliver_oldest(from, Cause::End, cx);
-                    }
-                }
-            }
-            TransferStep::Abandon { trailer, has_begun } => {
-                let was_delivered = has_begun && !self.abandon(from, event.sequence, cx);
-                let cause = Cause::Abandonment { was_delivered };
-                self.reports.push(Report { at: cx.now, from, trailer, cause, is_tallied: false });
-            }
-            TransferStep::Ack(_) => unreachable!("ACKs are for the sending half"),
+    fn begin(&mut self, notice: Notice, outages: &Outages, cx: &Clock<'_>) {
+        let Notice { from, sequence, step, id, bytes } = notice;
+        let is_tallied = step == Step::BeginTallied;
+        let idle = Connection { messages: Fifo::default(), state: State::Idle, is_tallied };
+        let connection = self.connections.entry(from).or_insert(idle);
+        if matches!(connection.state, State::Idle) {
+            connection.state = if outages.separate(cx.node, from.host()) {
+                State::Suspended { work_left: None }
+            } else {
+                self.link.add(cx.now, from, time_on_link(bytes, cx.fabric));
+                State::Receiving
+            };
+        }
+        let message = Incoming { id, sequence, bytes, has_ended: false };
+        self.messages.push(&mut connection.messages, message);
+    }
+
+    /// Notes that the sender has sent all of a connection's newest message, or that this link has had time for all
+    /// of its oldest. The oldest is delivered once both have happened.
+    #[inline(always)]
+    fn finish_part(&mut self, from: RemoteQp, cause: Cause, cx: &Clock<'_>) {
+        let Some(connection) = self.connections.get_mut(&from) else { return };
+        let is_delivered = if matches!(cause, Cause::End) {
+            let Some(newest) = self.messages.newest_mut(connection.messages) else { return };
+            newest.has_ended = true;
+            matches!(connection.state, State::AwaitingSender)
+        } else {
+            connection.state = State::AwaitingSender;
+            self.messages.oldest(connection.messages).is_some_and(|it| it.has_ended)
+        };
+        if is_delivered {
+            let Incoming { id, sequence, .. } =
+                connection.remove_oldest(from, &mut self.messages, &mut self.link, cx);
+            let (at, is_tallied) = (cx.now, connection.is_tallied);
+            self.reports.push(Report { at, from, sequence, id, cause, is_tallied });
+            self.close_if_done(from, cx);
         }
     }
 
-    /// Notes that the link has had time for all of a connection's oldest message.
+    /// Discards a message that its sender has given up, unless it has been delivered. A sender gives up its oldest
+    /// message first.
+    #[cold]
+    fn abandon(&mut self, Notice { from, sequence, step, id, .. }: Notice, cx: &Clock<'_>) {
+        let mut was_delivered = step == Step::Abandon;
+        if let Some(connection) = self.connections.get_mut(&from).filter(|_| was_delivered)
+            && self.messages.oldest(connection.messages).is_some_and(|it| it.sequence == sequence)
+        {
+            was_delivered = false;
+            self.link.remove(cx.now, from);
+            connection.remove_oldest(from, &mut self.messages, &mut self.link, cx);
+            self.subscribers.remove(&(from, sequence, Step::Begin));
+            self.close_if_done(from, cx);
+        }
+        let cause = Cause::Abandonment { was_delivered };
+        self.reports.push(Report { at: cx.now, from, sequence, id, cause, is_tallied: false });
+    }
+
+    /// Forgets a connection that was opened for a single message, which has ended.
     #[inline(always)]
-    fn on_received(&mut self, from: RemoteQp, cx: &Clock<'_>) {
-        let connection = self.connections.get_mut(&from).expect("a transfer has a connection");
-        connection.state = State::AwaitingSender;
-        if self.messages.oldest(connection.messages).is_some_and(|it| it.has_ended) {
-            self.deliver_oldest(from, Cause::Share, cx);
+    fn close_if_done(&mut self, from: RemoteQp, cx: &Clock<'_>) {
+        if matches!(cx.fabric.settings.nic.qps, QpCount::PerMessage)
+            && self.connections[&from].state == State::Idle
+        {
+            self.connections.remove(&from);
         }
     }
 
     /// Returns the message of the next report, which must be due. If that is a delivery, it is acknowledged.
     #[inline(always)]
     pub fn take_report(&mut self, cx: &mut Context<'_>) -> (MessageTrailer, Cause) {
-        let Report { from: (src, qp), ref mut trailer, cause, is_tallied, .. } =
-            self.reports[self.reported];
+        let Report { from, sequence, id, cause, is_tallied, .. } = self.reports[self.reported];
         self.reported += 1;
-        let MessageTrailer { id, sequence, .. } = *trailer;
-        if matches!(cause, Cause::End | Cause::Share) {
+        let is_delivery = matches!(cause, Cause::End | Cause::Share);
+        if is_delivery {
+            let (src, qp) = (from.host(), from.qp());
             if !is_tallied {
                 cx.record(Event::Delivered { id, src, qp, sequence });
             }
             let receipt = is_tallied.then_some(Receipt { id, at: cx.now });
             cx.send_in_domain(src, qp, sequence, TransferStep::Ack(receipt));
         }
-        let subscribers = std::mem::take(&mut trailer.subscribers);
-        (MessageTrailer { id, sequence, subscribers }, cause)
-    }
-
-    /// Discards a message that its sender has given up, and returns false if that is too late,
-    /// because it has been delivered. A sender gives up its oldest message first.
-    #[cold]
-    fn abandon(&mut self, from: RemoteQp, sequence: u64, cx: &Clock<'_>) -> bool {
-        let oldest = self.connections.get(&from).and_then(|it| self.messages.oldest(it.messages));
-        let is_undelivered = oldest.is_some_and(|it| it.trailer.sequence == sequence);
-        if is_undelivered {
-            self.link.remove(cx.now, from);
-            self.remove_oldest(from, cx);
+        let mut subscribers = Subscribers::new();
+        if !self.subscribers.is_empty() {
+            let step = if is_delivery { Step::Begin } else { Step::Abandon };
+            subscribers = self.subscribers.remove(&(from, sequence, step)).unwrap_or_default();
         }
-        is_undelivered
+        (MessageTrailer { id, sequence, subscribers }, cause)
     }
 
     /// Suspends the connections of which one end has gone out of service, and resumes those of which
     /// both are back.
     pub fn follow_outages(&mut self, outages: &Outages, cx: &Context<'_>) {
         for (&from, connection) in in_order(&mut self.connections) {
-            match (connection.state, outages.separate(cx.node, from.0)) {
+            match (connection.state, outages.separate(cx.node, from.host())) {
                 (State::Receiving | State::AwaitingSender, true) => {
                     let work_left = self.link.remove(cx.now, from).or(Some(Duration::ZERO));
                     connection.state = State::Suspended { work_left };
@@ -252,17 +345,11 @@ impl Ingress {
 
     /// Forgets how much has been received from or by `crashed`. Its connections must be suspended.
     pub fn lose_progress(&mut self, crashed: NodeId, own: NodeId) {
-        for (&(src, _), connection) in &mut self.connections {
-            if (crashed == own || crashed == src) && connection.state != State::Idle {
+        for (from, connection) in &mut self.connections {
+            if (crashed == own || crashed == from.host()) && connection.state != State::Idle {
                 connection.state = State::Suspended { work_left: None };
             }
         }
-    }
-
-    #[inline(always)]
-    fn deliver_oldest(&mut self, from: RemoteQp, cause: Cause, cx: &Clock<'_>) {
-        let (trailer, is_tallied) = self.remove_oldest(from, cx);
-        self.reports.push(Report { at: cx.now, from, trailer, cause, is_tallied });
     }
 
     /// Drops the reports that the workload has had before this `time`, if they are at least half of all.
@@ -277,43 +364,17 @@ impl Ingress {
     /// Records the deliveries of which the senders have not heard by the end of the run.
     pub fn finish(self, cx: &mut Context<'_>) {
         let latency = latency(cx);
-        for Report { at, from: (src, qp), trailer, is_tallied, .. } in self.reports {
+        for Report { at, from, sequence, id, is_tallied, .. } in self.reports {
             if is_tallied && at + latency >= cx.now {
-                let event =
-                    Event::Delivered { id: trailer.id, src, qp, sequence: trailer.sequence };
+                let event = Event::Delivered { id, src: from.host(), qp: from.qp(), sequence };
                 cx.out.records.push(Record { at, node: cx.node, event });
             }
         }
     }
 
-    /// Removes the oldest message of a connection that is not on the link, and starts on the next. Returns
-    /// also whether it is tallied.
-    #[inline(always)]
-    fn remove_oldest(&mut self, from: RemoteQp, cx: &Clock<'_>) -> (MessageTrailer, bool) {
-        let connection = self.connections.get_mut(&from).expect("the connection has a message");
-        let is_tallied = connection.is_tallied;
-        let oldest = self.messages.pop(&mut connection.messages).expect("no connection is empty");
-        let subscribers = std::mem::take(&mut oldest.trailer.subscribers);
-        let trailer = MessageTrailer { subscribers, ..oldest.trailer };
-        match (self.messages.oldest(connection.messages), connection.state) {
-            (None, _) if cx.fabric.settings.nic.qps == QpCount::PerMessage => {
-                self.connections.remove(&from);
-            }
-            (None, _) => connection.state = State::Idle,
-            (Some(_), State::Suspended { .. }) => {
-                connection.state = State::Suspended { work_left: None };
-            }
-            (Some(next), _) => {
-                self.link.add(cx.now, from, time_on_link(next.bytes, cx.fabric));
-                connection.state = State::Receiving;
-            }
-        }
-        (trailer, is_tallied)
-    }
-
     pub fn check_invariants(&self, is_peer: impl Fn(NodeId) -> bool) -> Checked {
         invariant!(
-            self.connections.iter().all(|(from, it)| is_peer(from.0)
+            self.connections.iter().all(|(from, it)| is_peer(from.host())
                 && self.messages.iter(it.messages).next().is_none() == (it.state == State::Idle)),
             "one of the scale-up connections to it is corrupt"
         );
@@ -322,10 +383,33 @@ impl Ingress {
         on_link.sort_unstable();
         invariant!(
             receiving.map(|(&from, _)| from).eq(on_link)
-                && self.events.iter().is_sorted()
+                && self.notices.iter().is_sorted()
                 && self.reported == self.reports.len(),
             "its scale-up link is not receiving the messages that have begun"
         );
         Ok(())
+    }
+}
+
+impl Connection {
+    /// Removes the oldest message, which must not be on the `link`, and starts on the next.
+    #[inline(always)]
+    fn remove_oldest(
+        &mut self,
+        from: RemoteQp,
+        messages: &mut Fifos<Incoming>,
+        link: &mut FairShare<RemoteQp>,
+        cx: &Clock<'_>,
+    ) -> Incoming {
+        let oldest = *messages.pop(&mut self.messages).expect("the connection has a message");
+        self.state = match (messages.oldest(self.messages), self.state) {
+            (None, _) => State::Idle,
+            (Some(_), State::Suspended { .. }) => State::Suspended { work_left: None },
+            (Some(next), _) => {
+                link.add(cx.now, from, time_on_link(next.bytes, cx.fabric));
+                State::Receiving
+            }
+        };
+        oldest
     }
 }

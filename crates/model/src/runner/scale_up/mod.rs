@@ -51,7 +51,7 @@ use crate::timer_queue::TimerQueue;
 use crate::units::{Bytes, Duration, Time};
 use crate::workload::{Outcome, ReadyMessage, Role};
 use egress::{Ack, Egress};
-use ingress::{Cause, Ingress};
+use ingress::{Cause, Ingress, RemoteQp};
 
 /// Both directions of one GPU's scale-up link.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -133,12 +133,12 @@ impl ScaleUpLink {
 
     /// Takes an `event` from another GPU, which is due `at` this time.
     #[inline(always)]
-    pub fn add_event(&mut self, at: Time, event: TransferEvent) {
-        match event {
-            TransferEvent { from, qp, sequence, step: TransferStep::Ack(receipt) } => {
-                self.egress.acks.add((at, Ack { from, qp, sequence, receipt }));
-            }
-            event => self.ingress.events.add((at, event)),
+    pub fn add_event(&mut self, at: Time, event: &TransferEvent) {
+        if let TransferStep::Ack(receipt) = event.step {
+            let (from, sequence) = (RemoteQp::new(event.from, event.qp), event.sequence);
+            self.egress.acks.add((at, Ack { from, sequence, receipt }));
+        } else {
+            self.ingress.add_event(at, event);
         }
     }
 
@@ -155,7 +155,7 @@ impl ScaleUpLink {
     /// Returns how many events and timers are pending.
     #[inline]
     pub fn pending_steps(&self) -> usize {
-        self.transfers() + self.egress.acks.len() + self.ingress.events.len()
+        self.transfers() + self.egress.acks.len() + self.ingress.pending_events()
     }
 
     /// Starts loading each table into the CPU cache that takes at most so many `bytes`.
@@ -205,9 +205,9 @@ impl ScaleUpLink {
         others.iter().for_each(|part| self.egress.post_unit(part, cx));
     }
 
-    /// Begins to send a message.
+    /// Begins to send a message. Returns whether that may have changed [`Self::next_timer`].
     #[inline(always)]
-    pub fn post(&mut self, ready: &ReadyMessage, cx: &mut Context<'_>) {
+    pub fn post(&mut self, ready: &ReadyMessage, cx: &mut Context<'_>) -> bool {
         self.work += ready.message.bytes.min(MAX_WORK_OF_SCALE_UP_TRANSFER);
         if matches!(
             ready.role,
@@ -230,6 +230,7 @@ impl ScaleUpLink {
             }
             self.egress.post(ready, &self.outages, self.has_outages(), cx);
         }
+        !self.is_in_turn
     }
 
     /// Ends the turn, if one is under way, with all that is due before `until`.
@@ -322,18 +323,20 @@ impl WorkloadRunner {
             if !link.is_in_turn && link.ingress.next_step() <= cx.now {
                 link.ingress.run_before(cx.now + Duration::from_picos(1), &link.outages, cx);
             }
-            let report = link.ingress.due_report(cx.now).filter(|it| it.cause != Cause::Share);
-            let report = report.map(|it| (it.from, it.trailer.sequence));
-            let is_next = |&(at, Ack { from, qp, sequence, .. }): &(Time, Ack)| {
-                at <= cx.now && report.is_none_or(|it| ((from, qp), sequence) < it)
+            let (now, report) = (cx.now, link.ingress.due_report(cx.now));
+            let report = report.filter(|it| !matches!(it.cause, Cause::Share));
+            let report = report.map(|it| (it.from, it.sequence));
+            let is_next = |&(at, Ack { from, sequence, .. }): &(Time, Ack)| {
+                at <= now && report.is_none_or(|it| (from, sequence) < it)
             };
-            if let Some((_, ack)) = link.egress.acks.pop_first_if(is_next) {
+            while let Some((_, ack)) = link.egress.acks.pop_first_if(is_next) {
                 link.egress.on_ack(ack, &mut self.endings, cx);
-            } else if report.is_some() {
-                self.take_report(cx);
-            } else {
-                return self.scale_up_timer = link.next_timer();
             }
+            if report.is_none() {
+                self.scale_up_timer = link.next_timer();
+                return;
+            }
+            self.take_report(cx);
         }
     }
 
