@@ -114,7 +114,7 @@ impl Transport<'_> {
             extra_latencies,
             is_last: unit + 1 == dilation.units,
         };
-        let bytes: Bytes = slices.map(|it| self.schedule.with_flags(slicing.bytes(it))).sum();
+        let bytes = slicing.sum(slices, |it| self.schedule.with_flags(it));
         let whole = self.message(leg, unit, bytes);
         (0..u64::from(leg.stripes)).map(move |stripe| {
             let (id, bytes) =

@@ -83,7 +83,7 @@ impl Transport<'_> {
             dilation.map_or((number..number + 1, 0.0), |it| it.unit(number));
         let of_channel = |channel| -> Bytes {
             let slicing = Slicing { whole: schedule.share(whole, channel), ..*slicing };
-            slices.clone().map(|it| schedule.with_flags(slicing.bytes(it))).sum()
+            slicing.sum(slices.clone(), |it| schedule.with_flags(it))
         };
         // The first few channels have one byte more than the others.
         let ((channels, apart), all) = (schedule.joined_channels(), u64::from(schedule.channels));

@@ -5,6 +5,8 @@
 //! group goes through *stages*, in each of which it has fixed connections. In each *step* of a stage
 //! it takes a slice from every inbound connection, puts a slice on every outbound one, or does both.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -100,6 +102,41 @@ impl Slicing {
         let chunk = part(round, owner.into(), ranks.into());
         if is_halved { part(chunk, (slice % 2).into(), 2) } else { chunk }
     }
+
+    /// Returns the sum of what these `slices` take, if one whose [`Self::bytes`] are so many takes `size_of` that.
+    #[inline]
+    pub fn sum(&self, mut slices: Range<u32>, size_of: impl Fn(Bytes) -> Bytes) -> Bytes {
+        let Some(Chunks { ranks, first, per_round, is_halved }) =
+            self.chunks.filter(|_| slices.len() > 2)
+        else {
+            return slices.map(|it| size_of(self.bytes(it))).sum();
+        };
+        let (halves, mut sum) = (u32::from(is_halved), Bytes::ZERO);
+        while !slices.is_empty() {
+            let number = slices.start >> halves;
+            let round = piece(self.whole, (number / per_round).into(), self.round);
+            let (least, longer) = (round.0 / u64::from(ranks), round.0 % u64::from(ranks));
+            // The slices of a round have at most four sizes: by the length of their chunk, and by their half of it.
+            let mut counts = [[0; 2]; 2];
+            let mut owner = (first + 2 * ranks - number % per_round) % ranks;
+            let left_of_round =
+                ((per_round - number % per_round) << halves) - (slices.start & halves);
+            for slice in slices.by_ref().take(left_of_round as usize) {
+                let half = slice & halves;
+                counts[usize::from(u64::from(owner) < longer)][half as usize] += 1;
+                if half == halves {
+                    owner = owner.checked_sub(1).unwrap_or(ranks - 1);
+                }
+            }
+            for (chunk, counts) in (least..).zip(counts) {
+                for (half, count) in (0..).zip(counts).filter(|it| it.1 > 0) {
+                    sum +=
+                        size_of(Bytes((chunk + u64::from(halves) * (1 - half)) >> halves)) * count;
+                }
+            }
+        }
+        sum
+    }
 }
 
 #[derive(Debug, Clone, Default)]
@@ -178,4 +215,26 @@ pub(super) fn part(whole: Bytes, index: u64, count: u64) -> Bytes {
 /// Returns the size of piece `index`, if `whole` is cut into pieces of `size` and a remainder.
 pub(super) fn piece(whole: Bytes, index: u64, size: Bytes) -> Bytes {
     whole.saturating_sub(size * index).min(size)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn the_sum_of_some_slices_is_that_of_their_sizes(
+            (whole, round) in (0..5_000u64, 1..700u64),
+            (ranks, first, phases, is_halved) in (2..9u32, 0..9u32, 1..3u32, any::<bool>()),
+            (start, count) in (0..200u32, 0..90u32),
+        ) {
+            let chunks = Chunks { ranks, first: first % ranks, per_round: phases * (ranks - 1), is_halved };
+            let slicing = Slicing { whole: Bytes(whole), round: Bytes(round), chunks: Some(chunks) };
+            let size_of = |it: Bytes| Bytes(it.0 * it.0 + 1);
+            let one_by_one = (start..start + count).map(|it| size_of(slicing.bytes(it))).sum();
+            prop_assert_eq!(slicing.sum(start..start + count, size_of), one_by_one);
+        }
+    }
 }
