@@ -10,6 +10,7 @@ use crate::ids::{NodeId, Priority, PrioritySet};
 use crate::invariants::{CheckDepth, Checked, invariant};
 use crate::packet::Kind;
 use crate::port::Port;
+use crate::prefetch::prefetch_item;
 use crate::units::Bytes;
 
 /// What all the egress queues of a switch hold.
@@ -70,6 +71,7 @@ impl Switch {
 
     #[inline(never)]
     fn check_counters(&mut self, fabric: &Fabric, id: NodeId) -> Checked {
+        self.queues.in_use().iter().for_each(|(port, _)| prefetch_item(&self.ports, port.index()));
         let link = |(port, _): PortPriority| &self.ports[port.index()];
         let has_backlog = |queue: QueueId| link(queue).backlog.contains(queue.1);
         let queued = self.queues.check_counters(fabric, has_backlog)?;

@@ -186,6 +186,11 @@ impl Queues {
         &mut self.queues[egress]
     }
 
+    /// See [`TrackedTable::in_use`].
+    pub fn in_use(&self) -> &[QueueId] {
+        self.queues.in_use()
+    }
+
     /// See [`TrackedTable::row`].
     #[inline(always)]
     pub fn row(&mut self, priority: Priority, ports: usize) -> (&mut [Queue], Listing<'_>) {

@@ -10,6 +10,10 @@ use serde::{Deserialize, Serialize};
 use super::port_priority_table::{PortPriority, PortPriorityTable};
 use crate::ids::{PortId, Priority};
 use crate::invariants::Checked;
+use crate::prefetch::prefetch;
+
+/// A check prefetches the cell that it will come to after so many others.
+const PREFETCH_AHEAD: usize = 16;
 
 /// Indexing mutably puts a cell on the list, and only [`Self::check_in_use`] takes one off. So a cell
 /// that is not listed was found to be empty, and has not changed since.
@@ -68,7 +72,11 @@ impl<T: Tracked> TrackedTable<T> {
         &mut self,
         mut check: impl FnMut(PortPriority, &mut T) -> Result<bool, String>,
     ) -> Checked {
+        self.in_use.iter().rev().take(PREFETCH_AHEAD).for_each(|&it| prefetch(&self.cells[it]));
         for index in (0..self.in_use.len()).rev() {
+            if let Some(&coming) = self.in_use.get(index.wrapping_sub(PREFETCH_AHEAD)) {
+                prefetch(&self.cells[coming]);
+            }
             let cell_id = self.in_use[index];
             let cell = match self.cells.has_row(cell_id.1) {
                 true => &mut self.cells[cell_id],

@@ -283,10 +283,6 @@ impl QueuePair {
         prefetch_lines(self, 1..BURST_LINE + 1);
     }
 
-    pub fn scoreboard(&self) -> Option<&Scoreboard> {
-        self.scoreboard.as_deref()
-    }
-
     /// Starts loading what any other packet or an ACK needs into the CPU cache.
     #[inline(always)]
     pub fn prefetch_all(&self) {

@@ -5,7 +5,6 @@ use smallvec::SmallVec;
 use super::{QueuePair, Sender};
 use crate::ids::QpId;
 use crate::invariants::{CheckDepth, Checked, invariant};
-use crate::prefetch::prefetch_lines;
 
 impl Sender {
     /// Checks the QPs that have changed since the last check, or every QP if `depth` is full.
@@ -14,7 +13,7 @@ impl Sender {
         let unchecked = || self.unchecked.iter().filter_map(|&id| self.qp(id));
         unchecked().for_each(QueuePair::prefetch_offsets);
         if self.has_options {
-            unchecked().filter_map(QueuePair::scoreboard).for_each(|it| prefetch_lines(it, 0..1));
+            unchecked().for_each(QueuePair::prefetch_options);
         }
         while let Some(id) = self.unchecked.pop() {
             if let Some(Some(qp)) = self.qps.get_mut(id.index_from(self.first_id)) {
