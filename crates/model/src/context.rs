@@ -52,6 +52,14 @@ impl Outbox {
         Self { tally: Tally::of(fabric), ..Self::default() }
     }
 
+    #[inline(never)]
+    fn add_event(&mut self, event: HostEvent) {
+        match &mut self.events {
+            Some(events) => events.push(event),
+            None => self.arrivals.push(event.into()),
+        }
+    }
+
     /// Turns what has been added up into a record. Its time is that of one of the things that it stands for.
     pub fn record_tally(&mut self) {
         self.records.extend(self.tally.as_mut().and_then(Tally::take));
@@ -103,7 +111,7 @@ impl Context<'_> {
 
     /// Sends `event` to another host. It crosses no link, and arrives after a fixed delay.
     pub fn send_out_of_band(&mut self, host: NodeId, event: OutOfBandEvent) {
-        self.send_event(host, self.fabric.out_of_band_delay, event);
+        self.send_event(host, self.fabric.out_of_band_delay, || event);
     }
 
     /// Tells a receiver that the last ACK of a message is back, if its workload waits for that news.
@@ -119,22 +127,32 @@ impl Context<'_> {
     #[inline(always)]
     pub fn send_in_domain(&mut self, host: NodeId, qp: QpId, sequence: u64, step: TransferStep) {
         let latency = self.fabric.topology.scale_up().expect("there is a domain").latency;
-        let event = TransferEvent { from: self.node, qp, sequence, step };
-        self.send_event(host, latency, OutOfBandEvent::Transfer(event));
+        let from = self.node;
+        self.send_event(host, latency, || {
+            OutOfBandEvent::Transfer(TransferEvent { from, qp, sequence, step })
+        });
     }
 
     /// Tells `host` after a `delay` that a coarse unit or a clear-to-send has arrived there.
-    #[inline]
+    #[inline(always)]
     pub fn announce_unit(&mut self, host: NodeId, delay: Duration, outcome: Outcome) {
-        self.send_event(host, delay, OutOfBandEvent::UnitEnded(outcome));
+        self.send_event(host, delay, || OutOfBandEvent::UnitEnded(outcome));
     }
 
+    /// The `event` is made in its place. A copy through the stack would wait for the stores of its fields.
     #[inline(always)]
-    fn send_event(&mut self, host: NodeId, delay: Duration, event: OutOfBandEvent) {
-        let event = HostEvent { at: self.now + delay, host, event };
+    fn send_event(
+        &mut self,
+        host: NodeId,
+        delay: Duration,
+        event: impl FnOnce() -> OutOfBandEvent,
+    ) {
+        let at = self.now + delay;
         match &mut self.out.events {
-            Some(events) => events.push(event),
-            None => self.out.arrivals.push(event.into()),
+            Some(events) if events.len() < events.capacity() => {
+                events.push(HostEvent { at, host, event: event() });
+            }
+            _ => self.out.add_event(HostEvent { at, host, event: event() }),
         }
     }
 }

@@ -234,8 +234,7 @@ impl WorkloadRunner {
         ProgressCounters {
             busy_hosts: u64::from(is_sending || has_more),
             waiting_hosts: u64::from(is_waiting),
-            out_of_band_events: self.out_of_band_events_handled
-                + scale_up.map_or(0, ScaleUpLink::events_handled),
+            out_of_band_events: self.out_of_band_events_handled,
             draining_hosts: u64::from(scale_up.is_some_and(ScaleUpLink::is_transferring)),
             work: scale_up.map_or(Bytes::ZERO, |it| it.work),
             ..ProgressCounters::default()

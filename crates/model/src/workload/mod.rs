@@ -420,9 +420,11 @@ impl Workload {
         if !self.participants.select(completion.id.0) {
             return self.on_other_completion(now, completion, loads, ready);
         }
-        let ended = self
-            .participants
-            .act(loads, |it, launch| it.on_completion(now, completion, launch, ready));
+        let ended = self.participants.act(
+            loads,
+            #[inline(always)]
+            |it, launch| it.on_completion(now, completion, launch, ready),
+        );
         if let Some(ended) = ended {
             self.on_operation_ended(now, ended, loads, ready);
         }

@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::{latency, time_on_link};
 use crate::context::Context;
@@ -19,9 +20,9 @@ use crate::workload::{CompletionStatus, Message, Outcome, ReadyMessage, Role, la
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Units {
     units: Vec<Unit>,
-    free_indexes: Vec<u32>,
+    free_indexes: SmallVec<[u32; 4]>,
     /// The newest unit of each destination and channel that has any. Those are sent one after another.
-    newest: Vec<((NodeId, u8), u32)>,
+    newest: SmallVec<[((NodeId, u8), u32); 4]>,
     /// Whether units are recorded. Those that end after a hand-over belong to neither engine's run.
     keeps_totals: bool,
     /// The message ids of the collective whose unit ended last.

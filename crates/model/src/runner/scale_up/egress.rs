@@ -28,7 +28,6 @@ use crate::workload::{CompletionStatus, Message, Outcome, ReadyMessage, SortedQu
 pub(super) struct Egress {
     /// The ACKs that are on their way here.
     pub acks: SortedQueue<(Time, Ack)>,
-    pub acks_handled: u64,
     link: FairShare<Transfer>,
     pub units: Units,
     connections: Connections,
@@ -237,7 +236,6 @@ impl Egress {
     pub fn on_ack(&mut self, ack: Ack, endings: &mut Endings, cx: &mut Context<'_>) {
         let Ack { from, sequence, receipt } = ack;
         let (from, qp) = (from.host(), from.qp());
-        self.acks_handled += 1;
         if let Some(receipt) = receipt {
             self.on_receipt((from, qp, sequence), receipt, endings, cx);
         } else if let Some(connection) = self.connections.get_mut(qp)

@@ -49,7 +49,6 @@ pub(super) struct Ingress {
     /// The subscribers of those messages that have any, by the connection, the sequence number and the step that
     /// has named them.
     subscribers: BTreeMap<(RemoteQp, u64, Step), Subscribers>,
-    pub events_handled: u64,
     /// The connections whose oldest message is being received.
     link: FairShare<RemoteQp>,
     /// A connection that was opened for a single message has an entry only while that is undelivered.
@@ -204,19 +203,20 @@ impl Ingress {
     }
 
     /// Handles the events and timers before `until`, among which no outage may begin or end. Nothing else at this GPU
-    /// can affect them, so the host need not have got so far.
+    /// can affect them, so the host need not have got so far. Returns the number of the events.
     #[inline(never)]
-    pub fn run_before(&mut self, until: Time, outages: &Outages, cx: &Context<'_>) {
-        if self.next_step() < until {
-            self.forget_reports_before(self.next_step() - latency(cx));
+    pub fn run_before(&mut self, until: Time, outages: &Outages, cx: &Context<'_>) -> u64 {
+        if self.next_step() >= until {
+            return 0;
         }
+        self.forget_reports_before(self.next_step() - latency(cx));
+        let pending = self.notices.len();
         let cx = &mut Clock { now: Time::ZERO, node: cx.node, fabric: cx.fabric };
         loop {
             let finish = self.link.next_finish();
             let is_next = |&(at, _): &(Time, Notice)| at <= finish && at < until;
             if let Some((at, notice)) = self.notices.pop_first_if(is_next) {
                 cx.now = at;
-                self.events_handled += 1;
                 match notice.step {
                     Step::Begin | Step::BeginTallied => self.begin(notice, outages, cx),
                     Step::End => self.finish_part(notice.from, Cause::End, cx),
@@ -227,7 +227,7 @@ impl Ingress {
                 let from = self.link.take_finished(finish).expect("a transfer has finished");
                 self.finish_part(from, Cause::Share, cx);
             } else {
-                return;
+                return (pending - self.notices.len()) as u64;
             }
         }
     }

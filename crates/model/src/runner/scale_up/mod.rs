@@ -55,17 +55,18 @@ use ingress::{Cause, Ingress, RemoteQp};
 
 /// Both directions of one GPU's scale-up link.
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[repr(C, align(64))]
 pub(super) struct ScaleUpLink {
     domain: DomainId,
     /// Whether a turn is under way, in which only deliveries and ACKs need timers.
     is_in_turn: bool,
-    egress: Egress,
-    ingress: Ingress,
+    /// What the messages that have been posted count for in the run's progress.
+    pub work: Bytes,
     outages: Outages,
     /// The changes that are still to happen to the GPUs of this domain.
     changes: TimerQueue<(OutageChange, NodeId)>,
-    /// What the messages that have been posted count for in the run's progress.
-    pub work: Bytes,
+    egress: Egress,
+    ingress: Ingress,
 }
 
 /// The GPUs of the domain that are out of service, each with the number of faults that keep it so.
@@ -140,10 +141,6 @@ impl ScaleUpLink {
         } else {
             self.ingress.add_event(at, event);
         }
-    }
-
-    pub fn events_handled(&self) -> u64 {
-        self.egress.acks_handled + self.ingress.events_handled
     }
 
     /// Returns how many transfers have a share of either direction.
@@ -300,7 +297,7 @@ impl WorkloadRunner {
         };
         link.is_in_turn = !link.has_outages() && link.egress.can_catch_up();
         if link.is_in_turn {
-            link.ingress.run_before(until, &link.outages, cx);
+            self.out_of_band_events_handled += link.ingress.run_before(until, &link.outages, cx);
             self.scale_up_timer = link.next_timer();
         }
         link.is_in_turn
@@ -321,7 +318,9 @@ impl WorkloadRunner {
     pub(super) fn handle_transfer_events(&mut self, cx: &mut Context<'_>) {
         while let Some(link) = self.scale_up.as_deref_mut() {
             if !link.is_in_turn && link.ingress.next_step() <= cx.now {
-                link.ingress.run_before(cx.now + Duration::from_picos(1), &link.outages, cx);
+                let until = cx.now + Duration::from_picos(1);
+                self.out_of_band_events_handled +=
+                    link.ingress.run_before(until, &link.outages, cx);
             }
             let (now, report) = (cx.now, link.ingress.due_report(cx.now));
             let report = report.filter(|it| !matches!(it.cause, Cause::Share));
@@ -330,6 +329,7 @@ impl WorkloadRunner {
                 at <= now && report.is_none_or(|it| (from, sequence) < it)
             };
             while let Some((_, ack)) = link.egress.acks.pop_first_if(is_next) {
+                self.out_of_band_events_handled += 1;
                 link.egress.on_ack(ack, &mut self.endings, cx);
             }
             if report.is_none() {
