@@ -1,6 +1,6 @@
 //! The sending half of a GPU's scale-up link.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -11,7 +11,7 @@ use super::fifos::{Fifo, Fifos};
 use super::ingress::RemoteQp;
 use super::{Outages, prefetch_map, time_on_link};
 use crate::context::Context;
-use crate::ids::{NodeId, QpId};
+use crate::ids::{MessageId, NodeId, Priority, QpId, TagId};
 use crate::invariants::{Checked, invariant};
 use crate::message::ChannelKind;
 use crate::packet::{MessageTrailer, Receipt, TransferStep};
@@ -20,7 +20,7 @@ use crate::record::{Ending, Event, Posting, Waiting};
 use crate::runner::Endings;
 use crate::settings::QpCount;
 use crate::timer_queue::TimerQueue;
-use crate::units::{Duration, Time};
+use crate::units::{Bytes, Duration, Time};
 use crate::workload::{CompletionStatus, Message, Outcome, ReadyMessage, SortedQueue, Subscribers};
 
 /// The connections on which one GPU sends to the others of its domain.
@@ -31,7 +31,7 @@ pub(super) struct Egress {
     link: FairShare<Transfer>,
     pub units: Units,
     connections: Connections,
-    messages: Fifos<Posted>,
+    messages: Messages,
     /// The long-lived connection for each destination, priority and channel, which are packed into one word.
     by_destination: FxHashMap<u64, QpId>,
     unfinished_messages: usize,
@@ -70,6 +70,7 @@ struct Connections {
 #[repr(align(64))]
 struct Connection {
     dst: NodeId,
+    priority: Priority,
     /// A message may be suspended for as long as a QP of this kind would retry.
     kind: ChannelKind,
     /// The messages that have been sent in full, and have not been acknowledged.
@@ -88,17 +89,32 @@ struct Connection {
     work_left: Option<Duration>,
 }
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
-struct Posted {
-    message: Message,
-    subscribers: Subscribers,
-    posting: Posting,
+/// The unfinished messages of all connections.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+struct Messages {
+    queues: Fifos<Posted>,
+    /// The subscribers of those that have any, by connection and sequence number.
+    subscribers: BTreeMap<(QpId, u64), Subscribers>,
 }
 
-impl Posted {
-    fn trailer(&self) -> MessageTrailer {
-        let subscribers = self.subscribers.clone();
-        MessageTrailer { id: self.message.id, sequence: self.posting.sequence, subscribers }
+/// What a connection does not know of a message.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+struct Posted {
+    id: MessageId,
+    bytes: Bytes,
+    start: Time,
+    tag: TagId,
+}
+
+impl Messages {
+    /// Returns the trailer of the message `id`, which has this place on a connection.
+    #[inline(always)]
+    fn trailer(&self, id: MessageId, place @ (_, sequence): (QpId, u64)) -> MessageTrailer {
+        let mut subscribers = Subscribers::new();
+        if !self.subscribers.is_empty() {
+            subscribers = self.subscribers.get(&place).cloned().unwrap_or_default();
+        }
+        MessageTrailer { id, sequence, subscribers }
     }
 }
 
@@ -121,7 +137,7 @@ impl Egress {
         self.link.prefetch_all(bytes);
         let (front, back) = self.connections.open.as_slices();
         [front, back].into_iter().for_each(|open| prefetch_table(open, bytes));
-        self.messages.prefetch_all(bytes);
+        self.messages.queues.prefetch_all(bytes);
         prefetch_map(&self.by_destination, bytes);
     }
 
@@ -147,6 +163,7 @@ impl Egress {
             let is_suspended = outages.separate(cx.node, message.dst);
             self.connections.open.push_back(Connection {
                 dst: message.dst,
+                priority: message.priority,
                 kind: ChannelKind::of(channel),
                 sent: Fifo::default(),
                 unsent: Fifo::default(),
@@ -160,17 +177,20 @@ impl Egress {
             });
         }
         let connection = self.connections.get_mut(qp).expect("the connection is open");
-        let posting = Posting { start: cx.now, qp, sequence: connection.next_sequence };
-        connection.next_sequence += 1;
-        let subscribers = ready.subscribers.clone();
-        let posted = Posted { message, subscribers, posting };
-        self.unfinished_messages += 1;
+        if !ready.subscribers.is_empty() {
+            let place = (qp, connection.next_sequence);
+            self.messages.subscribers.insert(place, ready.subscribers.clone());
+        }
+        let Message { id, bytes, tag, .. } = message;
+        let posted = Posted { id, bytes, start: cx.now, tag };
         if connection.is_suspended() {
             self.give_up_timers.add(cx.now + connection.give_up_after(cx), qp);
         } else if connection.unsent.is_empty() {
-            connection.send(&posted, &mut self.link, cx);
+            connection.send(qp, posted, &self.messages, &mut self.link, cx);
         }
-        self.messages.push(&mut connection.unsent, posted);
+        self.messages.queues.push(&mut connection.unsent, posted);
+        connection.next_sequence += 1;
+        self.unfinished_messages += 1;
     }
 
     #[inline]
@@ -222,12 +242,11 @@ impl Egress {
     #[inline(always)]
     fn finish_message(&mut self, qp: QpId, cx: &mut Context<'_>) {
         let connection = self.connections.get_mut(qp).expect("a transfer has a connection");
-        let sequence = connection.next_sequence - u64::from(connection.unsent.len());
-        cx.send_in_domain(connection.dst, qp, sequence, TransferStep::End);
-        self.messages.transfer(&mut connection.unsent, &mut connection.sent);
+        cx.send_in_domain(connection.dst, qp, connection.current_sequence(), TransferStep::End);
+        self.messages.queues.transfer(&mut connection.unsent, &mut connection.sent);
         connection.has_begun = false;
         if !connection.unsent.is_empty() {
-            connection.send_current(&self.messages, &mut self.link, cx);
+            connection.send_current(qp, &self.messages, &mut self.link, cx);
         }
     }
 
@@ -239,10 +258,10 @@ impl Egress {
         if let Some(receipt) = receipt {
             self.on_receipt((from, qp, sequence), receipt, endings, cx);
         } else if let Some(connection) = self.connections.get_mut(qp)
-            && let Some(oldest) = self.messages.oldest(connection.sent)
-            && oldest.posting.sequence == sequence
+            && let Some(oldest) = self.messages.queues.oldest(connection.sent)
+            && connection.oldest_sequence() == sequence
         {
-            cx.announce_ack(|| (connection.dst, oldest.trailer()));
+            cx.announce_ack(|| (connection.dst, self.messages.trailer(oldest.id, (qp, sequence))));
             self.end_oldest(qp, CompletionStatus::Succeeded, endings, cx);
         }
     }
@@ -257,10 +276,10 @@ impl Egress {
         endings: &mut Endings,
         cx: &mut Context<'_>,
     ) {
-        let oldest = self.connections.get_mut(qp).and_then(|it| self.messages.oldest(it.sent));
-        let is_in_turn = oldest.is_some_and(|Posted { message, posting, .. }| {
-            (message.dst, message.id, posting.sequence) == (from, receipt.id, sequence)
-                && posting.start <= receipt.at
+        let is_in_turn = self.connections.get_mut(qp).is_some_and(|connection| {
+            let is_oldest = |it: &Posted| it.id == receipt.id && it.start <= receipt.at;
+            (connection.dst, connection.oldest_sequence()) == (from, sequence)
+                && self.messages.queues.oldest(connection.sent).is_some_and(is_oldest)
         });
         if !is_in_turn {
             return cx.record(Event::Misdelivered { id: receipt.id });
@@ -284,7 +303,7 @@ impl Egress {
                 }
             } else if !is_separated && connection.is_suspended() {
                 connection.suspended_since = Time::NEVER;
-                connection.send_current(&self.messages, &mut self.link, cx);
+                connection.send_current(qp, &self.messages, &mut self.link, cx);
             }
         }
     }
@@ -302,16 +321,17 @@ impl Egress {
     pub fn give_up(&mut self, endings: &mut Endings, cx: &mut Context<'_>) {
         while let Some(qp) = self.give_up_timers.take_due(cx.now) {
             while let Some(connection) = self.connections.get_mut(qp)
-                && let Some(oldest) = self
-                    .messages
-                    .oldest(connection.sent)
-                    .or(self.messages.oldest(connection.unsent))
-                && let since = oldest.posting.start.max(connection.suspended_since)
+                && let queues = &self.messages.queues
+                && let Some(oldest) =
+                    queues.oldest(connection.sent).or(queues.oldest(connection.unsent))
+                && let since = oldest.start.max(connection.suspended_since)
                 && since + connection.give_up_after(cx) <= cx.now
             {
                 let has_begun = !connection.sent.is_empty() || connection.has_begun;
-                let step = TransferStep::Abandon { trailer: oldest.trailer(), has_begun };
-                cx.send_in_domain(connection.dst, qp, oldest.posting.sequence, step);
+                let sequence = connection.oldest_sequence();
+                let trailer = self.messages.trailer(oldest.id, (qp, sequence));
+                let step = TransferStep::Abandon { trailer, has_begun };
+                cx.send_in_domain(connection.dst, qp, sequence, step);
                 self.end_oldest(qp, CompletionStatus::Failed, endings, cx);
             }
         }
@@ -337,12 +357,16 @@ impl Egress {
     fn remove_oldest(&mut self, qp: QpId, cx: &Context<'_>) -> (Message, Posting) {
         let connection = self.connections.get_mut(qp).expect("the connection is open");
         if connection.sent.is_empty() {
-            self.messages.transfer(&mut connection.unsent, &mut connection.sent);
+            self.messages.queues.transfer(&mut connection.unsent, &mut connection.sent);
             connection.has_begun = false;
             connection.work_left = None;
         }
-        let Posted { message, posting, .. } =
-            *self.messages.pop(&mut connection.sent).expect("it has a message");
+        let sequence = connection.oldest_sequence();
+        let oldest = *self.messages.queues.pop(&mut connection.sent).expect("it has a message");
+        let (message, posting) = connection.describe(oldest, (qp, sequence));
+        if !self.messages.subscribers.is_empty() {
+            self.messages.subscribers.remove(&(qp, sequence));
+        }
         if cx.fabric.settings.nic.qps == QpCount::PerMessage {
             self.connections.close_oldest_if_idle();
         }
@@ -355,18 +379,12 @@ impl Egress {
         std::mem::take(&mut self.units).finish(cx);
         for (qp, connection) in self.connections.ids().zip(&self.connections.open) {
             if connection.is_tallied && !connection.is_idle() {
-                let unfinished = connection.sent.len() + connection.unsent.len();
-                let messages = connection.next_sequence - u64::from(unfinished);
-                cx.record(Event::TalliedEarlier { qp, messages });
+                cx.record(Event::TalliedEarlier { qp, messages: connection.oldest_sequence() });
             }
         }
-        for posted in self.unfinished() {
+        for (message, posting) in self.unfinished() {
             let ending = Ending::Unfinished(Waiting::ForScaleUp);
-            cx.record(Event::Ended {
-                message: posted.message,
-                posting: Some(posted.posting),
-                ending,
-            });
+            cx.record(Event::Ended { message, posting: Some(posting), ending });
         }
     }
 
@@ -394,9 +412,14 @@ impl Egress {
     }
 
     /// Iterates over the messages that have not ended, connection by connection.
-    fn unfinished(&self) -> impl Iterator<Item = &Posted> {
-        let fifos = self.connections.open.iter().flat_map(|it| [it.sent, it.unsent]);
-        fifos.flat_map(|fifo| self.messages.iter(fifo))
+    fn unfinished(&self) -> impl Iterator<Item = (Message, Posting)> {
+        self.connections.ids().zip(&self.connections.open).flat_map(|(qp, connection)| {
+            let fifos = [connection.sent, connection.unsent].into_iter();
+            let numbered = fifos
+                .flat_map(|it| self.messages.queues.iter(it))
+                .zip(connection.oldest_sequence()..);
+            numbered.map(move |(&posted, sequence)| connection.describe(posted, (qp, sequence)))
+        })
     }
 }
 
@@ -422,6 +445,23 @@ impl Connection {
         self.sent.is_empty() && self.unsent.is_empty()
     }
 
+    /// Returns the sequence number of the oldest message that has not been sent in full.
+    fn current_sequence(&self) -> u64 {
+        self.next_sequence - u64::from(self.unsent.len())
+    }
+
+    /// Returns the sequence number of the oldest unfinished message.
+    fn oldest_sequence(&self) -> u64 {
+        self.current_sequence() - u64::from(self.sent.len())
+    }
+
+    /// Returns all that is known of a message that was `posted` at this place of the connection.
+    #[inline(always)]
+    fn describe(&self, posted: Posted, (qp, sequence): (QpId, u64)) -> (Message, Posting) {
+        let (Posted { id, bytes, start, tag }, &Self { dst, priority, .. }) = (posted, self);
+        (Message { id, dst, bytes, priority, tag }, Posting { start, qp, sequence })
+    }
+
     fn is_suspended(&self) -> bool {
         self.suspended_since != Time::NEVER
     }
@@ -434,25 +474,29 @@ impl Connection {
     #[inline(never)]
     fn send_current(
         &mut self,
-        messages: &Fifos<Posted>,
+        qp: QpId,
+        messages: &Messages,
         link: &mut FairShare<Transfer>,
         cx: &mut Context<'_>,
     ) {
-        if let Some(current) = messages.oldest(self.unsent) {
-            self.send(current, link, cx);
+        if let Some(&current) = messages.queues.oldest(self.unsent) {
+            self.send(qp, current, messages, link, cx);
         }
     }
 
     #[inline(always)]
-    fn send(&mut self, current: &Posted, link: &mut FairShare<Transfer>, cx: &mut Context<'_>) {
-        let Posting { qp, sequence, .. } = current.posting;
-        let bytes = current.message.bytes;
+    fn send(
+        &mut self,
+        qp: QpId,
+        Posted { id, bytes, .. }: Posted,
+        messages: &Messages,
+        link: &mut FairShare<Transfer>,
+        cx: &mut Context<'_>,
+    ) {
         if !std::mem::replace(&mut self.has_begun, true) {
-            let step = TransferStep::Begin {
-                trailer: current.trailer(),
-                bytes,
-                is_tallied: self.is_tallied,
-            };
+            let sequence = self.current_sequence();
+            let trailer = messages.trailer(id, (qp, sequence));
+            let step = TransferStep::Begin { trailer, bytes, is_tallied: self.is_tallied };
             cx.send_in_domain(self.dst, qp, sequence, step);
         }
         let work = self.work_left.take().unwrap_or_else(|| time_on_link(bytes, cx.fabric));
