@@ -14,6 +14,8 @@ mod operations;
 mod shards;
 mod totals;
 
+use std::ops::Deref;
+
 use fabric_model::pause_bound::SafeBound;
 use fabric_model::record::{Event, Record};
 use fabric_model::settings::TimeoutAction;
@@ -130,7 +132,7 @@ impl<'a> Recorder<'a> {
                 awaited_legs.observe(records, times, &lookups.experiment.fabric);
             };
             let Remainder { records, totals } = condenser.condense(records, lookups, add_to_digest);
-            let records = Vec::from_iter(records.iter().map(AsRef::as_ref));
+            let records = Vec::from_iter(records.iter().map(Deref::deref));
             parallel::join(|| self.write_rows(&records, &totals, false), || log(&records, &totals))
                 .0
         } else {
@@ -216,7 +218,7 @@ impl<'a> Recorder<'a> {
     pub fn write_cycles(&mut self, reports: &Reports) -> Result<(), Error> {
         let mut condenser = std::mem::take(&mut self.condenser);
         let Remainder { records, totals } = condenser.drain(&self.experiment.fabric);
-        self.replay(&Vec::from_iter(records.iter().map(AsRef::as_ref)), &totals)?;
+        self.replay(&Vec::from_iter(records.iter().map(Deref::deref)), &totals)?;
         let Totals { writer, summary, .. } = &mut self.totals;
         if self.is_condensed || summary.condensed.is_some() {
             condenser.finish(&self.lookups, writer, summary)?;

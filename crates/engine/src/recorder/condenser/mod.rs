@@ -24,7 +24,6 @@ mod thinning;
 mod transfers;
 mod turns;
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use fabric_model::Fabric;
@@ -75,11 +74,34 @@ pub(crate) struct SliceTotals {
     losses: Vec<LossTotal>,
 }
 
+/// A record that may keep its row. Records are large and the condenser makes few, so unlike a `Cow` this takes two words.
+pub(super) enum Kept<'r> {
+    Given(&'r Record),
+    Made(Box<Record>),
+}
+
+impl Kept<'_> {
+    fn made(record: Record) -> Self {
+        Self::Made(Box::new(record))
+    }
+}
+
+impl std::ops::Deref for Kept<'_> {
+    type Target = Record;
+
+    fn deref(&self) -> &Record {
+        match self {
+            Self::Given(record) => record,
+            Self::Made(record) => record,
+        }
+    }
+}
+
 /// What is left of a batch of records.
 #[derive(Default)]
 pub(super) struct Remainder<'r> {
     /// The records that keep their rows, in order.
-    pub records: Vec<Cow<'r, Record>>,
+    pub records: Vec<Kept<'r>>,
     pub totals: SliceTotals,
 }
 
@@ -177,26 +199,19 @@ impl Condenser {
     ) {
         let all = batch.records.par_iter().enumerate().with_min_len(RECORDS_PER_TASK);
         let others = all.filter(|(_, record)| owner(record).is_none());
-        let mut kept: Vec<_> = others.map(|(at, _)| (at as u32, true, None)).collect();
-        // A record is large, so only those that the shards have made are moved, and they are boxed.
-        let made = |record| match record {
-            Cow::Borrowed(_) => None,
-            Cow::Owned(record) => Some(Box::new(record)),
-        };
+        let mut kept: Vec<_> = others.map(|(at, &it)| (at as u32, true, Kept::Given(it))).collect();
         let mut transfers = Vec::new();
         for mut output in outputs {
-            kept.extend(output.records.into_iter().map(|(at, it)| (at as u32, true, made(it))));
-            kept.extend(output.thinned.into_iter().map(|(at, it)| (at as u32, false, made(it))));
+            kept.extend(output.records.into_iter().map(|(at, it)| (at as u32, true, it)));
+            kept.extend(output.thinned.into_iter().map(|(at, it)| (at as u32, false, it)));
             transfers.append(&mut output.transfers);
             self.paths = self.paths.saturating_add(output.paths);
             self.slowdowns.add(output.slowdowns);
         }
         self.slowdowns.compact_if_large();
         kept.sort_by_key(|&(position, ..)| position);
-        for (position, is_wanted, made) in kept {
-            let of_batch = Cow::Borrowed(batch.records[position as usize]);
-            let record = made.map_or(of_batch, |it| Cow::Owned(*it));
-            self.incasts.release(record.at, |it| remainder.records.push(Cow::Owned(it)));
+        for (_, is_wanted, record) in kept {
+            self.incasts.release(record.at, |it| remainder.records.push(Kept::made(it)));
             self.incasts.observe(&record, fabric);
             self.losses.observe(&record, batch.route_changes, &mut remainder.totals.losses);
             let is_kept = is_wanted && self.thinning.keeps(&record, fabric);
@@ -246,10 +261,10 @@ impl Condenser {
             self.shards.par_iter_mut().map(Shard::drain).unzip();
         rest.totals.transfers = transfers.concat();
         rest.totals.transfers.par_sort_by_cached_key(Transfer::order);
-        rest.records = paths.into_iter().flatten().map(Cow::Owned).collect();
-        self.incasts.release(Time::NEVER, |it| rest.records.push(Cow::Owned(it)));
+        rest.records = paths.into_iter().flatten().map(Kept::made).collect();
+        self.incasts.release(Time::NEVER, |it| rest.records.push(Kept::made(it)));
         rest.records.par_sort_by_cached_key(|record| (record.at, record.node));
-        rest.records.extend(self.operations.drain(fabric).into_iter().map(Cow::Owned));
+        rest.records.extend(self.operations.drain(fabric).into_iter().map(Kept::made));
         rest
     }
 

@@ -1,7 +1,5 @@
 //! Condenses the records of some senders' connections.
 
-use std::borrow::Cow;
-
 use fabric_model::Fabric;
 use fabric_model::ids::MessageId;
 use fabric_model::record::{Ending, Event, PathRecords, PathUse, Posting, Record, Slices};
@@ -12,6 +10,7 @@ use fabric_records::Condensed;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::Kept;
 use super::collectives::{Collective, CollectiveCache, CollectiveTotals};
 use super::connections::{Connection, Connections};
 use super::failures::Failures;
@@ -56,9 +55,9 @@ pub(super) struct Batch<'a, 'r> {
 /// What a shard has made of a batch. Each item has the position of the record that led to it.
 #[derive(Default)]
 pub(super) struct ShardOutput<'r> {
-    pub records: Vec<(usize, Cow<'r, Record>)>,
+    pub records: Vec<(usize, Kept<'r>)>,
     /// The records of paths that thinning has no use for.
-    pub thinned: Vec<(usize, Cow<'r, Record>)>,
+    pub thinned: Vec<(usize, Kept<'r>)>,
     pub transfers: Vec<(usize, Transfer)>,
     pub slowdowns: NewSlowdowns,
     /// The time of delivery of each message that ends.
@@ -192,7 +191,7 @@ impl<'r> Pass<'_, 'r> {
     /// Lets the present record keep its row.
     fn keep(&mut self) {
         self.output.paths += u64::from(matches!(self.record().event, Event::PathUsed(_)));
-        self.output.records.push((self.position, Cow::Borrowed(self.record())));
+        self.output.records.push((self.position, Kept::Given(self.record())));
     }
 
     #[inline]
@@ -258,7 +257,7 @@ impl<'r> Pass<'_, 'r> {
         } else {
             let Delivery { id, sequence, at, host } = delivery;
             let event = Event::Delivered { id, src, qp: posting.qp, sequence };
-            self.output.records.push((self.position, Cow::Owned(Record { at, node: host, event })));
+            self.output.records.push((self.position, Kept::made(Record { at, node: host, event })));
             self.keep();
         }
     }
@@ -328,11 +327,11 @@ impl<'r> Pass<'_, 'r> {
         let (record, fabric) = (self.record(), &self.lookup.experiment.fabric);
         // Until the first fault, a connection that sprays is taken to use every shortest path and no other.
         let may_be_needed = routes.1 > 0 || fabric.path_records() == Some(PathRecords::All);
-        let keep_earlier = |it| self.output.records.push((self.position, Cow::Owned(it)));
+        let keep_earlier = |it| self.output.records.push((self.position, Kept::made(it)));
         if may_be_needed && connection.ports.note(record, used, routes, keep_earlier) {
             self.keep();
         } else {
-            self.output.thinned.push((self.position, Cow::Borrowed(record)));
+            self.output.thinned.push((self.position, Kept::Given(record)));
         }
     }
 }
