@@ -32,7 +32,7 @@ impl Key for RemoteQp {
 /// The key of a free slot. Every other begins with the id of a node, and no node has this one.
 const FREE: u64 = u64::MAX;
 /// 2⁶⁴ divided by the golden ratio. Multiplying by it spreads consecutive keys evenly.
-const FIBONACCI: u64 = 0x9E37_79B9_7F4A_7C15;
+pub(super) const FIBONACCI: u64 = 0x9E37_79B9_7F4A_7C15;
 /// A table with fewer slots than this grows until no keys collide. Most hosts have few QPs, and a
 /// collision would cost each packet of its QP a cache miss and a mispredicted branch.
 const MIN_SLOTS_FOR_COLLISIONS: usize = 64;

@@ -5,6 +5,7 @@
 //! `journal/1031-prefetching-in-batches.md` and `journal/1120-a-nic-in-one-loop.md` have the measurements.
 
 use super::Nic;
+use super::flat_map::FIBONACCI;
 use super::qp::QueuePair;
 use crate::fabric::Fabric;
 use crate::ids::QpId;
@@ -31,6 +32,8 @@ pub struct Forecast {
     replies: u128,
     /// A bit for each of those that ends a message, or answers such a packet.
     endings: u128,
+    /// A bit for one data packet of most QPs that send here.
+    one_of_each: u128,
     /// The QPs that will be used. Most are listed only once.
     qps: [u32; MAX_QPS],
     count: usize,
@@ -52,6 +55,7 @@ impl Default for Forecast {
             due: 0,
             replies: 0,
             endings: 0,
+            one_of_each: 0,
             qps: [0; MAX_QPS],
             count: 0,
             answered: 0,
@@ -88,6 +92,19 @@ impl Forecast {
     #[inline(always)]
     pub(crate) fn has_endings(&self) -> bool {
         self.endings != 0
+    }
+
+    /// Picks the last data packet of each QP in the `inbox`. A QP whose hash is that of another is left out.
+    #[inline(always)]
+    fn pick_one_of_each(&mut self, inbox: &[InboxEntry]) {
+        let (mut is_seen, mut picked) = ([false; 1 << u8::BITS], 0);
+        for entry in inbox.get(..self.due).unwrap_or_default().iter().rev() {
+            let header = entry.header();
+            let hash = header.connection().0.wrapping_mul(FIBONACCI) >> (u64::BITS - u8::BITS);
+            let is_new = !std::mem::replace(&mut is_seen[hash as usize], true);
+            picked = picked << 1 | u128::from(is_new);
+        }
+        self.one_of_each = picked & !self.replies;
     }
 
     /// Lists a QP. Whether it is listed already cannot be predicted, so this does not branch.
@@ -216,7 +233,8 @@ impl Nic {
         }
         if self.sender.has_options {
             self.for_each_qp(forecast, 0..forecast.count, QueuePair::prefetch_options);
-            self.for_each_data_packet(inbox, forecast, 0);
+            forecast.pick_one_of_each(inbox);
+            self.for_each_sender(inbox, forecast, 0);
         }
         if forecast.has_endings() {
             self.sender.prefetch_completion();
@@ -243,7 +261,7 @@ impl Nic {
         if self.sender.has_options {
             self.for_each_qp(forecast, 0..forecast.answered, QueuePair::prefetch_oldest_packets);
             self.for_each_qp(forecast, 0..forecast.count, QueuePair::prefetch_newest_packet);
-            self.for_each_data_packet(inbox, forecast, 1);
+            self.for_each_sender(inbox, forecast, 1);
         }
     }
 
@@ -266,9 +284,9 @@ impl Nic {
     }
 
     #[inline(always)]
-    fn for_each_data_packet(&self, inbox: &[InboxEntry], forecast: &Forecast, step: usize) {
+    fn for_each_sender(&self, inbox: &[InboxEntry], forecast: &Forecast, step: usize) {
         let due = inbox.get(..forecast.due).unwrap_or_default();
-        for_each_of(!forecast.replies, due, |entry, _| {
+        for_each_of(forecast.one_of_each, due, |entry, _| {
             if let Some(data) = entry.packet() {
                 self.receiver.prefetch_options(data, step);
             }

@@ -207,6 +207,24 @@ impl Scoreboard {
     /// were not known to have arrived.
     #[inline(always)]
     pub fn acknowledge(&mut self, acked: Bytes) -> Bytes {
+        if !self.lost.is_empty() {
+            return self.acknowledge_among_losses(acked);
+        }
+        // Which packets have arrived already is unpredictable, so this loop does not branch on it.
+        let (mut newly_acked, mut count, mut has_oldest) = (0, 0, false);
+        while let Some(packet) = self.packets.pop_front_if(|packet| packet.offset < acked) {
+            newly_acked += u64::from(select_unpredictable(packet.has_arrived, 0, packet.span));
+            has_oldest |= !packet.has_arrived & (packet.sent_at == self.oldest_sent_at);
+            count += 1;
+        }
+        self.first_copies_from = self.first_copies_from.saturating_sub(count);
+        self.oldest_sent_at = select_unpredictable(has_oldest, Time::NEVER, self.oldest_sent_at);
+        self.in_flight -= Bytes(newly_acked);
+        Bytes(newly_acked)
+    }
+
+    #[inline(never)]
+    fn acknowledge_among_losses(&mut self, acked: Bytes) -> Bytes {
         let mut newly_acked = Bytes::ZERO;
         while let Some(packet) = self.packets.pop_front_if(|packet| packet.offset < acked) {
             self.first_copies_from = self.first_copies_from.saturating_sub(1);
