@@ -4,7 +4,7 @@ use fabric_engine::Placement;
 use fabric_records::{DeliveryRow, Outcome, Status, Via};
 use fastrand::Rng;
 
-use crate::harness::{Results, Setup, flow, took_ns};
+use crate::harness::{Flow, Results, Setup, flow, took_ns};
 
 /// At 800 Gb/s, this many bytes take 10 µs.
 const MB: u64 = 1_000_000;
@@ -120,17 +120,22 @@ fn a_gpu_that_never_returns_fails_its_messages_and_those_that_wait_for_them() {
     assert_eq!(outcomes, [Outcome::Failed, Outcome::Failed, Outcome::Failed, Outcome::Delivered]);
 }
 
-/// Draws messages inside and between the servers, some of which wait for others, and faults, some of
-/// which outlast the senders' patience.
-fn random_load(rng: &mut Rng) -> Setup {
-    let flows = Vec::from_iter((0..200).map(|id| {
+/// Flows of which most stay in their server, many start together, and half wait for another.
+fn random_flows(rng: &mut Rng) -> Vec<Flow> {
+    Vec::from_iter((0..200).map(|id| {
         let src = rng.u32(..8);
         let dst =
             if rng.u8(..5) == 0 { (src + 4) % 8 } else { src / 4 * 4 + (src + rng.u32(1..4)) % 4 };
         let bytes = rng.choice([0, 100, 50_000, 400_000]).unwrap();
         let after = (id > 0 && rng.bool()).then(|| rng.u64(..id));
         flow(src, dst, bytes).start_ns(rng.u64(..200) * 500).after(after)
-    }));
+    }))
+}
+
+/// Draws messages inside and between the servers, some of which wait for others, and faults, some of
+/// which outlast the senders' patience.
+fn random_load(rng: &mut Rng) -> Setup {
+    let flows = random_flows(rng);
     let faults = Vec::from_iter((0..4).map(|_| {
         let kind = rng.choice(["crash", "freeze", "isolate"]).unwrap();
         let (at, lasts) = (rng.u64(..300) * 500, rng.choice([1, 500, 30_000, 2_000_000]).unwrap());
@@ -159,6 +164,26 @@ fn under_random_faults_messages_arrive_once_and_in_order_on_any_number_of_thread
         }
         let threaded = setup.run_on(&Placement::ScriptedThreadCounts(vec![3, 2, 4, 1]));
         assert_eq!(threaded.summary().digest, results.summary().digest, "seed {seed}");
+    }
+}
+
+/// A link runs in turns only if no outage is to come. One that begins after the load must change nothing.
+#[test]
+fn a_link_that_runs_in_turns_gives_the_times_of_one_that_takes_each_event() {
+    let ring = "ranks = '0-7', bytes = '3MB', iterations = 2";
+    let exchange = "ranks = '0-7', collective = 'all-to-all', bytes = '2MB'";
+    for seed in 0..12 {
+        let rng = &mut Rng::with_seed(seed);
+        let (flows, qps) = (random_flows(rng), rng.choice(["per-message", "1"]).unwrap());
+        let setup = || {
+            let setup = two_servers().flows(flows.clone()).set("nic.qps", qps);
+            setup.set("nccl.schedule", "nccl").load("training", [ring, exchange][seed as usize % 2])
+        };
+        let late = |host| format!("kind = 'isolate', a = {host}, at = '50ms', for = '1us'");
+        let one_by_one = setup().load("faults", &[0, 4].map(late).join(" }, { ")).deliver();
+        let in_turns = setup().deliver();
+        assert!(in_turns.last_delivery_ns() < 50_000_000, "seed {seed}");
+        assert_eq!(in_turns.messages(), one_by_one.messages(), "seed {seed}");
     }
 }
 
