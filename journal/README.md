@@ -163,6 +163,9 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1240 [Where a run's figures so far come from](1240-figures-so-far.md)
 - 1241 [The time left](1241-the-time-left.md)
 - 1290 [The slices take just over half their time, and whole commands gain up to a quarter](1290-the-new-core-against-its-goals.md)
+- 1300 [A scale-up link that runs in turns](1300-a-link-that-runs-in-turns.md)
+- 1301 [Less memory for idle priorities](1301-less-memory-for-idle-priorities.md)
+- 1302 [One thread against its goal](1302-one-thread-against-its-goal.md)
 - 1320 [Mail in one batch](1320-mail-in-one-batch.md)
 - 1321 [Tiers side by side, and partitions by rail](1321-tiers-side-by-side.md)
 - 1322 [What the tuner mistook, and other waste around the steps](1322-what-the-tuner-mistook.md)
