@@ -5,7 +5,7 @@
 A slice inside a domain took about 5,500 instructions, where the prototype of the core takes 1,300 ([1141](1141-the-path-of-a-slice.md)). The plan was to make a server one object.
 By `perf`, on eight of the hall's 32 cases, messages were 36% of `trees`, 18% of `alltoall`, 14% of `expert-rings`, 8% of `research` and at most 2% of the other four. So the mean over all slices could gain a tenth at most.
 
-**A server is still not one object, and the goal is missed.** A slice takes about a fifth fewer instructions, and messages a fifth less time. [1302](1302-one-thread-against-its-goal.md) has the whole commands.
+**A server is still not one object, and the goal is missed.** A slice takes about a fifth fewer instructions, and the functions of messages up to a fifth less time. [1302](1302-one-thread-against-its-goal.md) has the whole commands.
 
 ## Why not one object
 

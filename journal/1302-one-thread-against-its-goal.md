@@ -2,6 +2,30 @@
 
 The eight slices of `hall-16k` under four schemes took 0.53 of the CPU time of the release ([1290](1290-the-new-core-against-its-goals.md)), and the goal is a third. **It is still missed.**
 
+## Against 82750f48
+
+**The changes of [1300](1300-a-link-that-runs-in-turns.md) and [1301](1301-less-memory-for-idle-priorities.md) show no gain in the mean CPU time, and take 22% less memory.**
+Both release builds ran all 32 cases side by side on a borrowed machine, in turn. The later build also had named switches and slow hosts. The digests were the same in every run, as were those of three other packet runs and three fluid runs.
+
+| Run, in order | 82750f48 | After | 82750f48 | After | 82750f48 | After |
+|---|--:|--:|--:|--:|--:|--:|
+| CPU-seconds, geometric mean | 66.0 | 62.9 | 55.6 | 27.6 | 26.7 | 30.7 |
+| `trees`, over the mean of all 32 | 2.5 | 2.4 | 2.1 | 2.0 | 2.3 | 2.0 |
+| Peak memory in MB, geometric mean | 837 | 643 | 840 | 654 | 845 | 656 |
+| Seconds for which the cores waited for their host | 89 | 81 | 4 | 0 | 0 | 0 |
+
+That machine's speed changed by 2.5 times meanwhile, so the ratio of the medians, 0.55, means nothing. In its three calm runs the later build was the slower one.
+To see whether that was real, both builds then shared one core, three times for each of four shortened loads. The later one had 12 units of code generation.
+
+| Load | CPU time, as a share of that of 82750f48 |
+|---|---|
+| `kestrel-real`, DCQCN | 1.00, 1.05, 1.00 |
+| `gradients`, HPCC | 0.98, 0.99, 1.00 |
+| `quiet`, sprayed | 0.98, 0.98, 1.00 |
+| `expert-rings`, DCQCN | 0.97, 0.95, 0.99 |
+
+So packets cost what they did. Only `trees` gains clearly: 2 to 9% of its user time, in three pairs that ran side by side, of which the last build gained most. No gain of the fluid pass could be measured.
+
 ## Where the time went at 82750f48
 
 These are CPU-seconds of whole commands on one thread, by `perf`, one run each. The first two columns include their page faults.
