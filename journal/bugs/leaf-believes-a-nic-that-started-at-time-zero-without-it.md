@@ -13,8 +13,11 @@ We first guessed that the first process had written to its backups. Those copies
 
 ## Fix
 
-A switch watches for an older fabric from the first link that comes up at time zero, whether or not its device has started.
+Our first fix had a switch watch from the first link that came up at time zero. An outside check broke that by restarting the leaf once, so that its links came up just after zero.
+
+The rule now concerns the word, and not the leaf's start. A leaf withdraws the word of any host whose clock the fabric's time has outrun. A NIC that lives to learn the true time judges itself by it, and gives its word again.
+That costs an unused NIC its proof if it is dead while its leaf catches up with the fabric. It then waits for every host, and loses nothing.
 
 ## Test
 
-`a_leaf_that_never_ran_at_time_zero_does_not_believe_a_nic_that_did` forces that order, and fails without the fix. The earlier test has the same steps as before.
+`a_leaf_that_never_ran_at_time_zero_does_not_believe_a_nic_that_did` and `a_leaf_that_has_restarted_just_after_time_zero_does_not_believe_its_nic_either` force the two orders. The earlier test has the same steps as before.

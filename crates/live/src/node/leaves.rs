@@ -128,6 +128,10 @@ impl Leaves {
         }
     }
 
+    pub fn forget_vouching(&mut self) {
+        self.each.values_mut().for_each(|leaf| leaf.vouched = None);
+    }
+
     /// Tells each leaf that has answered how far the journal has got, unless it has been told or is doubted.
     pub fn report(&mut self, progress: Progress, links: &mut Links<'_>) {
         for (&id, leaf) in &mut self.each {

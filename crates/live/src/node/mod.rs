@@ -86,8 +86,7 @@ pub struct Process<'a> {
     now: Time,
     /// The modelled switch or NIC, once the node knows the simulated time at which it starts.
     device: Option<Device<'a>>,
-    /// When the node switched its device on, if it did so at time zero. For a switch, a link that comes up at
-    /// time zero counts too.
+    /// When the node switched its device on, if it did so at time zero.
     started_from_zero_at: Option<Instant>,
     /// Whether the event log shows that an earlier process switched the device on.
     was_switched_on: bool,
@@ -256,8 +255,13 @@ impl<'a> Process<'a> {
         }
         self.links.maintain(passed);
         self.pacer.accrue(passed, self.now, self.links.frontier);
-        if self.nic_adapter.is_none() {
-            self.watch_for_early_start();
+        if self.nic_adapter.is_none() && (self.is_fabric_older() || self.is_outrun_at_start()) {
+            self.rollback_guard.handle_early_start();
+        }
+        // A NIC repeats its word from half the lag at which a leaf withdraws it, so that the last one stands.
+        let is_behind = self.links.frontier > self.now + self.max_skew();
+        if let Some(nic_adapter) = self.nic_adapter.as_mut().filter(|_| is_behind) {
+            nic_adapter.vouch_again();
         }
         self.handle_link_events()?;
         for (host, socket) in self.links.replication_calls.drain(..) {
@@ -326,6 +330,7 @@ impl<'a> Process<'a> {
 
     /// Takes in what the neighbours have said, other than frames and clocks, and answers them.
     fn handle_link_events(&mut self) -> Result<()> {
+        let mut joined = Vec::new();
         for (peer, event) in std::mem::take(&mut self.links.events) {
             match event {
                 LinkEvent::LoadLeftOut => self.leave_load_out()?,
@@ -335,6 +340,7 @@ impl<'a> Process<'a> {
                     {
                         neighbour.send_message(&Message::LoadLeftOut);
                     }
+                    joined.push(peer);
                     self.rollback_guard.handle_report(peer, None);
                     self.outcomes.handle_join(peer, self.links.uptime);
                 }
@@ -352,6 +358,7 @@ impl<'a> Process<'a> {
                 nic_adapter.handle_link_event(peer, &event);
             }
         }
+        self.withdraw_outrun_words(&joined);
         self.rollback_guard.answer(&mut self.links)?;
         self.event_log.flush()?;
         self.outcomes.share(&mut self.links);
@@ -437,14 +444,21 @@ impl<'a> Process<'a> {
         Ok(())
     }
 
-    /// A NIC that meets its leaf at time zero starts at once, and takes the fabric for a new one. The leaf may
-    /// wait for other neighbours and start only at the fabric's true time, so it watches from that meeting on.
-    fn watch_for_early_start(&mut self) {
-        if self.links.join_times().any(|at| at == Time::ZERO) {
-            self.started_from_zero_at.get_or_insert_with(Instant::now);
+    /// A NIC's word on its history rests on the fabric's time as it knows it. So a leaf withdraws the word of any
+    /// host that has yet to reach the true time, and a NIC that lives to learn that time gives its word again.
+    /// The hosts that have just `joined` may be successors, whose clocks say nothing of an earlier word.
+    fn withdraw_outrun_words(&mut self, joined: &[NodeId]) {
+        let (frontier, lag) = (self.links.frontier, self.max_skew() * 2);
+        let is_outrun = |clock: Time| frontier > clock + lag;
+        if !is_outrun(self.now) {
+            return;
         }
-        if self.is_fabric_older() || self.is_outrun_at_start() {
-            self.rollback_guard.handle_early_start();
+        for neighbour in &self.links.neighbours {
+            let is_same_process =
+                neighbour.joined_at().is_some() && !joined.contains(&neighbour.id);
+            if !is_same_process || is_outrun(neighbour.safe_time()) {
+                self.rollback_guard.handle_vouch(neighbour.id, false);
+            }
         }
     }
 

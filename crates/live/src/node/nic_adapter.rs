@@ -164,6 +164,11 @@ impl<'a> NicAdapter<'a> {
             && (is_first || self.endpoint.freshness() == Some(Freshness::Proven))
     }
 
+    /// Has it tell its leaves once more whether it knows its host's whole history.
+    pub fn vouch_again(&mut self) {
+        self.leaves.forget_vouching();
+    }
+
     fn needs_every_host(&self) -> bool {
         self.endpoint.is_asking_peers() && self.endpoint.freshness() != Some(Freshness::Proven)
     }

@@ -119,3 +119,21 @@ fn a_leaf_that_never_ran_at_time_zero_does_not_believe_a_nic_that_did() {
     restarts.push(live.start_again(3));
     expect_successor_of_host_2_to_wait(&live, restarts);
 }
+
+#[test]
+fn a_leaf_that_has_restarted_just_after_time_zero_does_not_believe_its_nic_either() {
+    let live = fabric_that_has_forgotten_host_2();
+    live.signal(1, Signal::STOP);
+    let mut restarts = Vec::from([2, 3, 4, 5, 6, 7].map(|id| live.start_again(id)));
+    wait_for("it to serve", || (live.node(2)["is_serving"] == true).then_some(()));
+    live.wait_for_neighbours(5, 4);
+    wait_for("the leaf's clock", || (live.node(5)["fabric_time_ns"].as_u64()? > 0).then_some(()));
+    live.kill(5);
+    restarts.push(live.start_again(5));
+    live.wait_for_neighbours(5, 4);
+    // Nothing shows when the NIC's word has reached the new leaf.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    live.kill(2);
+    live.signal(1, Signal::CONT);
+    expect_successor_of_host_2_to_wait(&live, restarts);
+}
