@@ -235,6 +235,9 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1361 [The shortest span](1361-the-shortest-span.md)
 - 1362 [Intervals from the drift](1362-intervals-from-the-drift.md)
 - 1363 [The hall on a thousand cores](1363-the-hall-on-a-thousand-cores.md)
+- 1380 [The chance of a stall](1380-the-chance-of-a-stall.md)
+- 1381 [Going on until it is known](1381-going-on-until-it-is-known.md)
+- 1382 [The widths after these changes, and the second half](1382-widths-and-results.md)
 
 ## Metrics, verdicts, causes and pages
 

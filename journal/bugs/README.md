@@ -297,6 +297,9 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [An estimate priced an unlikely timeout at nothing](an-estimate-prices-an-unlikely-timeout-at-nothing.md)
 - [A sampled run surely failed a share of time paused that packets meet](sampled-run-surely-fails-a-share-of-time-paused.md)
 - [The fluid model dropped an RTT probe while another was under way](fluid-model-forgets-overdue-rtt-probes.md)
+- [All-to-alls back to back got the narrow intervals of halls](back-to-back-collectives-get-the-widths-of-halls.md)
+- [Estimates gave sure and wrong marks with slow receivers](estimates-misjudge-slow-receivers.md)
+- [A fluid run surely failed a read tail that packets meet under HPCC](fluid-run-surely-fails-a-read-tail-under-hpcc.md)
 
 ## Metrics, verdicts, causes and pages
 
@@ -920,6 +923,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A run that took turns with another owner's never ended](a-run-that-takes-turns-never-ends.md)
 - [A run was handed on although no server had room for its checkpoint](a-run-is-handed-on-without-room-for-its-checkpoint.md)
 - [A run moved to a broken machine again and again](a-run-moves-to-a-broken-machine-again-and-again.md)
+- [Estimates surely passed a job's median slowdown that packets missed](estimates-miss-the-slowdown-of-short-slices.md)
 
 ## The live fabric
 
