@@ -2,6 +2,24 @@
 
 **Every goal of the threads is still missed.** [Journal 1261](1261-every-packet-of-the-hall.md) put a factor of 3.5 down to sharing among threads. Timers show that most of it is not waiting, but work that is slower when all cores are busy.
 
+## Before and after
+
+The example `simulate` of 7db3ea71 ran in turn with that of 82750f48, three times each, on 32 idle cores. It writes no report. Both were compiled in 16 pieces for each crate, and the digests were equal.
+The machine became faster through the three rounds, and the new build always ran second, which favours it a little. It also has the other changes between the two commits.
+
+| Load, under `dcqcn` | Threads | Before, seconds | After | Times as fast, by the medians |
+|---|--:|---|---|--:|
+| `llama-slice` | 32 | 12.9, 10.8, 10.6 | 10.1, 9.3, 8.6 | 1.15 |
+| `moe-slice` | 32 | 15.2, 13.5, 13.2 | 13.2, 12.1, 11.3 | 1.11 |
+| `hall-short`, its first 2 ms | 32 | 14.6, 10.9, 10.3 | 9.6, 8.8, 8.7 | 1.24 |
+| `hall-rings` | 8 | 4.8, 3.5, 3.0 | 3.4, 3.2, 3.1 | 1.09 |
+| `hall-gradients` | 8 | 4.4, 3.3, 2.9 | 3.4, 3.0, 3.0 | 1.08 |
+| `hall-alltoall` | 8 | 5.7, 4.7, 4.1 | 4.5, 4.3, 4.0 | 1.10 |
+| `hall-quiet` | 8 | 6.9, 6.7, 6.9 | 5.4, 5.4, 4.8 | 1.27 |
+
+The four slices ran side by side, and only the gain of `hall-quiet` exceeds their noise. One thread took 11.3, 15.7 and 15.6 s over `hall-rings`, `hall-alltoall` and `hall-quiet`, once, at 82750f48 and on another machine of the kind.
+So **eight threads are 43%, 46% and 36% efficient,** against a goal of 75%. Kestrel's commands were not timed in turn.
+
 ## Where the time goes
 
 These are single runs with [timers](patches/1320-timers.patch) on 32 idle cores, after [the new mail](1320-mail-in-one-batch.md). A step can be no shorter than its longest task, or than its work divided by 32. The sum of those is the *bound*.
