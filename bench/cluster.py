@@ -171,37 +171,42 @@ def overload():
     call("sweep --cancel sweep")
 
 
+def runs_of(workers: set[int]) -> list[int]:
+    runs: list[int] = []
+    for pid in workers:
+        with contextlib.suppress(OSError):
+            runs += map(int, pathlib.Path(f"/proc/{pid}/task/{pid}/children").read_text().split())
+    return runs
+
+
+def signal_own(pids: list[int], how: signal.Signals, min_cpu_seconds: float = 0) -> None:
+    """A process may have ended, and another have its id by now. So each is opened, and must be in our folder."""
+    for pid in pids:
+        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+            process = os.open(f"/proc/{pid}", os.O_DIRECTORY)
+            stack.callback(os.close, process)
+            with open(os.open("stat", os.O_RDONLY, dir_fd=process)) as stat:
+                ticks = sum(map(int, stat.read().rsplit(")", 1)[1].split()[11:13]))
+            is_ours = pathlib.Path(os.readlink("cwd", dir_fd=process)).is_relative_to(os.getcwd())
+            if is_ours and ticks >= min_cpu_seconds * os.sysconf("SC_CLK_TCK"):
+                signal.pidfd_send_signal(process, how)
+
+
 @contextlib.contextmanager
 def runs_held_back() -> Iterator[None]:
     """Stops the workers' runs for all but 10 ms in a few seconds, so that one machine can hold a thousand.
     A run is left alone for its first 0.1 s of CPU time."""
     workers, is_over = {it["pid"] for it in status()["workers"]}, threading.Event()
 
-    def tell(pids: list[int], how: signal.Signals) -> None:
-        """A run may have ended, and another process have its id by now. The open folder stays with one process."""
-        for pid in pids:
-            with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
-                folder = os.open(f"/proc/{pid}", os.O_DIRECTORY)
-                stack.callback(os.close, folder)
-                with open(os.open("stat", os.O_RDONLY, dir_fd=folder)) as stat:
-                    fields = stat.read().rsplit(")", 1)[1].split()
-                is_ours = int(fields[1]) in workers and os.readlink("cwd", dir_fd=folder).startswith(os.getcwd())
-                if is_ours and int(fields[11]) + int(fields[12]) >= 0.1 * os.sysconf("SC_CLK_TCK"):
-                    signal.pidfd_send_signal(folder, how)
-
-    def runs() -> Iterator[int]:
-        for pid in workers:
-            with contextlib.suppress(OSError):
-                yield from map(int, pathlib.Path(f"/proc/{pid}/task/{pid}/children").read_text().split())
-
     def hold_back() -> None:
         for turn in itertools.cycle(range(20)):
-            tell(pids := list(runs()), signal.SIGSTOP)
+            runs = runs_of(workers)
+            signal_own(runs, signal.SIGSTOP, min_cpu_seconds=0.1)
             if is_over.wait(0.1):
                 return
-            tell(pids[turn::20], signal.SIGCONT)
+            signal_own(runs[turn::20], signal.SIGCONT)
             time.sleep(0.01)
-            tell(pids[turn::20], signal.SIGSTOP)
+            signal_own(runs[turn::20], signal.SIGSTOP, min_cpu_seconds=0.1)
 
     threading.Thread(target=hold_back, daemon=True).start()
     try:
@@ -373,14 +378,10 @@ def worker(name: str, speed: float = 1) -> Iterator[subprocess.Popen[bytes]]:
     process = start(f"cluster worker --threads 1 --name {name} --machine {name} --scratch . {THERE}")
 
     def throttle() -> None:
-        children = pathlib.Path(f"/proc/{process.pid}/task/{process.pid}/children")
         while speed < 1 and process.poll() is None:
-            with contextlib.suppress(OSError):
-                pids = [process.pid, *map(int, children.read_text().split())]
+            pids = [process.pid, *runs_of({process.pid})]
             for how, share in (signal.SIGSTOP, 1 - speed), (signal.SIGCONT, speed):
-                for pid in pids:
-                    with contextlib.suppress(ProcessLookupError):
-                        os.kill(pid, how)
+                signal_own(pids, how)
                 time.sleep(0.03 * share)
 
     threading.Thread(target=throttle, daemon=True).start()
@@ -509,8 +510,7 @@ def uneven_with_faults(labels: list[str], usual: float) -> None:
         began = time.time()
         run = start(f"run long.toml --set name=again --scheme {','.join(labels)} --seeds 1 --out again {THERE}")
         time.sleep(usual / 2)
-        for pid in server["pid"], *(it.pid for it in workers[2::5]):
-            os.kill(pid, signal.SIGKILL)
+        signal_own([server["pid"], *(it.pid for it in workers[2::5])], signal.SIGKILL)
         run.wait()
         took = time.time() - began
 
