@@ -61,6 +61,9 @@ pub struct RunPace {
     /// Whether it has no checkpoints, and so would do its work again if it moved.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub would_restart: bool,
+    /// It is the same for the runs of a sweep that differ only in their seeds.
+    #[serde(default)]
+    pub kind: u64,
 }
 
 /// etcd holds each worker's figures so far, so their JSON may be only this long.

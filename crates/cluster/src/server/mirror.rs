@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use tokio::time::sleep;
 
 use super::leases::Leases;
-use super::moves::Paces;
 use super::offers::Offer;
+use super::paces::Paces;
 use super::queue::{PendingRun, Queue};
 use super::rendezvous::RendezvousSlots;
 use super::shares::Lent;

@@ -23,6 +23,7 @@ mod mirror;
 mod moves;
 mod offers;
 mod own_copies;
+mod paces;
 mod queries;
 mod queue;
 mod rendezvous;

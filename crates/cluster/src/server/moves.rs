@@ -4,12 +4,11 @@
 //! would take endless moves. So a run moves only if it would hold up its sweep, and gains more than the move costs.
 
 use std::cell::LazyCell;
-use std::collections::HashMap;
 use std::time::Duration;
 
 use super::mirror::Mirror;
 use super::queue::Turn;
-use crate::api::{RunPace, WorkerPace};
+use crate::api::RunPace;
 use crate::{AttemptId, Hash, WorkerId};
 
 /// Measured speeds that differ by less than this factor may be equal.
@@ -32,10 +31,6 @@ const MOVES_AT_ONCE: usize = 12;
 const PATIENCE: Duration = Duration::from_secs(10);
 const MOVES_OF_PATIENCE: f64 = 5.0;
 
-/// The last that was heard of each pending run. It outlasts the attempt, for the sake of the next.
-#[derive(Default)]
-pub(super) struct Paces(HashMap<Hash, RunPace>);
-
 /// A pending run as far as it has been measured.
 #[derive(Clone, Copy)]
 struct Load {
@@ -44,36 +39,13 @@ struct Load {
     move_seconds: f64,
     /// The work that it does in a second, which is 0 while it waits.
     rate: f64,
-    /// Whether it waits, or has one attempt that has been measured and has checkpoints.
+    /// Whether it waits, or has one attempt that has been measured and would lose nothing by a move.
     can_move: bool,
-}
-
-impl Paces {
-    pub fn note(&mut self, worker: &WorkerPace) {
-        for &pace in &worker.runs {
-            // A new attempt has no estimate of its own at first.
-            let work_left =
-                pace.work_left.or(self.0.get(&pace.attempt.run).and_then(|it| it.work_left));
-            self.0.insert(pace.attempt.run, RunPace { work_left, ..pace });
-        }
-    }
-
-    pub fn has_any(&self) -> bool {
-        !self.0.is_empty()
-    }
-
-    pub fn work_done(&self, run: Hash) -> f64 {
-        self.0.get(&run).filter(|it| !it.would_restart).map_or(0.0, |it| it.work_done)
-    }
-
-    pub fn runs_with_several_threads(&self) -> impl Iterator<Item = Hash> {
-        self.0.values().filter(|it| it.threads > 1).map(|it| it.attempt.run)
-    }
 }
 
 impl Mirror {
     pub fn forget_paces_of_ended_runs(&mut self) {
-        self.paces.0.retain(|&run, _| self.queue.has(run));
+        self.paces.retain(|run| self.queue.has(run));
     }
 
     /// The cores of a run that is under way, or 1 if that is not known.
@@ -118,7 +90,7 @@ impl Mirror {
         may_come: impl Fn(&Turn<'_>) -> bool,
     ) -> Option<Turn<'_>> {
         let may_begin = self.queue.moves() < MOVES_AT_ONCE;
-        let paces = self.paces.0.values();
+        let paces = self.paces.all();
         let paces = paces.filter(|it| it.attempt.worker != worker && (may_begin || it.is_stalled));
         let cores = LazyCell::new(|| self.cores());
         let candidates = paces.filter(|it| self.queue.is_settled(it.attempt)).filter_map(|pace| {
@@ -129,7 +101,7 @@ impl Mirror {
             } else {
                 let most =
                     free.min(if waiting.is_some() { pace.threads } else { pace.useful_threads });
-                let work = load.work_left?;
+                let work = load.work_left.filter(|_| !self.depends_on_helpers(load.run))?;
                 let work_there = work + if pace.would_restart { pace.work_done } else { 0.0 };
                 let pays = |threads| {
                     let there = rate(speed, threads);
@@ -199,8 +171,14 @@ impl Mirror {
         })
     }
 
+    /// Whether helpers have more of a sampled run's cores than its leader. The leader's speed then matters little,
+    /// and a move would throw away all their windows.
+    fn depends_on_helpers(&self, run: Hash) -> bool {
+        self.offer_of(run).is_some_and(|offer| offer.left.helping > self.threads_of(run))
+    }
+
     fn present_pace(&self, run: Hash) -> Option<&RunPace> {
-        self.paces.0.get(&run).filter(|it| self.queue.first_attempt(run) == Some(it.attempt))
+        self.paces.get(run).filter(|it| self.queue.first_attempt(run) == Some(it.attempt))
     }
 
     /// The runs of a `sweep` that wait and those that are under way, unless they are too many to order.
@@ -215,16 +193,18 @@ impl Mirror {
     }
 
     fn load_of(&self, run: Hash) -> Load {
-        let (pace, attempt) = (self.paces.0.get(&run), self.queue.first_attempt(run));
+        let (pace, attempt) = (self.paces.get(run), self.queue.first_attempt(run));
         let speed =
             attempt.and_then(|id| self.workers.get(&id.worker)).map_or(0.0, |it| it.pace.speed);
         let has_checkpoints = self.present_pace(run).is_some_and(|it| !it.would_restart);
-        let is_measured = |id| speed > 0.0 && self.queue.is_settled(id) && has_checkpoints;
+        let loses_nothing = has_checkpoints && !self.depends_on_helpers(run);
+        let is_measured = |id| speed > 0.0 && self.queue.is_settled(id) && loses_nothing;
+        let slowdown = pace.map_or(1.0, |it| self.paces.slowdown(it));
         Load {
             run,
-            work_left: pace.and_then(|it| it.work_left),
+            work_left: pace.and_then(|it| Some(it.work_left? / slowdown)),
             move_seconds: pace.map_or(0.0, |it| it.move_seconds),
-            rate: rate(speed, self.threads_of(run)),
+            rate: rate(speed, self.threads_of(run)) / slowdown,
             can_move: attempt.map_or(self.queue.is_waiting(run), is_measured),
         }
     }
@@ -248,7 +228,8 @@ fn least_gain(move_seconds: f64) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::api::{Room, WorkerStatus};
+    use crate::api::{Room, WorkerPace, WorkerStatus};
+    use crate::server::offers::Offer;
     use crate::server::queue::PendingRun;
 
     /// Gives a worker of speed 1 a run that has so much work behind it, and 100 left.
@@ -266,6 +247,7 @@ mod tests {
             move_seconds: 1.0,
             is_stalled: false,
             would_restart,
+            kind: 0,
         }];
         let pace = WorkerPace { speed: 1.0, runs };
         mirror.note_worker(worker, WorkerStatus { threads: 1, pace, ..WorkerStatus::default() });
@@ -296,6 +278,43 @@ mod tests {
             mirror.find_work((0, 1), WorkerId(-1), &fast, &room).is_some()
         });
         assert_eq!(moves, [false, true]);
+    }
+
+    #[test]
+    fn a_run_that_needs_far_more_than_its_peers_moves_once_to_a_worker_that_seems_no_faster() {
+        let mut mirror = Mirror::default();
+        let to_move = |mirror: &Mirror| {
+            mirror.run_to_move(WorkerId(-1), 1.0, 1, None, |_| true).map(|it| it.run)
+        };
+        (0..10).for_each(|number| begin(&mut mirror, number, 0.0, false));
+        begin(&mut mirror, 10, 200.0, false);
+        assert_eq!(to_move(&mirror), None);
+
+        (0..9_i64).for_each(|number| mirror.queue.set(Hash::of(&number.to_le_bytes()), None));
+        mirror.forget_paces_of_ended_runs();
+        let slow = to_move(&mirror).unwrap();
+        assert_eq!(slow, Hash::of(&10_i64.to_le_bytes()));
+
+        let mut status = mirror.workers[&WorkerId(10)].clone();
+        status.pace.runs[0].attempt.claim = 1;
+        let open = vec![status.pace.runs[0].attempt];
+        mirror.queue.set(slow, Some(PendingRun { open, ..PendingRun::of("ann", false) }));
+        mirror.note_worker(WorkerId(10), status);
+        assert_eq!(to_move(&mirror), None);
+    }
+
+    #[test]
+    fn a_sampled_run_whose_helpers_do_most_of_its_work_stays_with_its_leader() {
+        let mut mirror = Mirror::default();
+        begin(&mut mirror, 0, 20.0, false);
+        let attempt = mirror.queue.attempts().next().unwrap();
+        let moves = [1, 2].map(|helping| {
+            let mut offer = Offer::of(attempt, 0);
+            offer.left.helping = helping;
+            mirror.offers.insert(attempt.run, offer);
+            run_for_a_fast_worker(&mirror).is_some()
+        });
+        assert_eq!(moves, [true, false]);
     }
 
     #[test]

@@ -10,7 +10,7 @@ use jiff::Timestamp;
 use super::matching::{Match, Work};
 use super::mirror::Mirror;
 use super::queue::PendingRun;
-use crate::api::{Room, RunPace, WorkerPace, WorkerStatus};
+use crate::api::{RequestId, Room, RunPace, WorkerPace, WorkerStatus};
 use crate::run::tests::result;
 use crate::{AttemptId, Cause, Hash, RunRecord, State, SweepRequest, WorkerId};
 
@@ -249,6 +249,7 @@ impl World {
                 move_seconds: START + 2.0 * STOP,
                 is_stalled: false,
                 would_restart: false,
+                kind: RequestId::of(&held.id.run).0,
             })
         };
         worker.status.pace.runs = worker.held.iter().filter_map(pace).collect();

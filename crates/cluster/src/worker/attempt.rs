@@ -83,6 +83,7 @@ impl Worker {
                 while !self.client.call(&Inherit { attempt }).await? {}
                 assignment.role = Role::Successor;
                 *state.gauge() = Gauge::new(assignment.work_done);
+                state.is_waiting.store(false, Relaxed);
             }
             Ok::<_, AttemptFailure>(())
         };

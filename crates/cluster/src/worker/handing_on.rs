@@ -106,11 +106,13 @@ impl Worker {
             (is_telling && !self.cores.is_overbooked()).then_some(share)
         }));
         speed.update(&shares);
-        let runs = held.iter().filter(|(_, it)| it.gauge().age() >= SHARE_FOR / 2);
+        // An heir that waits would seem stalled, and its pace would take the place of the run's.
+        let runs = held.iter().filter(|(_, it)| !it.is_waiting.load(Relaxed));
+        let runs = runs.filter(|(_, it)| it.gauge().age() >= SHARE_FOR / 2);
         let runs = runs.map(|(id, it)| {
             let pace = it.gauge().pace(*id, it.threads.load(Relaxed), speed.of_thread());
             let work_left = pace.work_left.filter(|_| !it.is_kept.load(Relaxed));
-            RunPace { work_left, would_restart: !it.has_checkpoints(), ..pace }
+            RunPace { work_left, would_restart: !it.has_checkpoints(), kind: it.kind, ..pace }
         });
         let pace = WorkerPace { speed: speed.of_thread(), runs: runs.collect() };
         if super::pace::is_news(&self.told_pace(), &pace) {

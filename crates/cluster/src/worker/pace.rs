@@ -93,6 +93,7 @@ impl Gauge {
             move_seconds: self.move_seconds(speed, threads),
             is_stalled: self.cpu.1.elapsed() >= STALLED_AFTER,
             would_restart: false,
+            kind: 0,
         }
     }
 

@@ -21,7 +21,7 @@ use super::memory::Meter;
 use super::pace::Gauge;
 use super::processes::{TaskKind, TaskProcess};
 use super::task::{AttemptFailure, Instruction, Report};
-use crate::api::{Assignment, Role};
+use crate::api::{Assignment, RequestId, Role};
 use crate::error::At;
 use crate::{Cause, Hash, RunResult};
 
@@ -31,9 +31,13 @@ const TURN_IS_OVER: &str = "it was handed on, since another run's turn had come"
 /// What the rest of a worker knows of one of its attempts, and can ask of it.
 pub(super) struct AttemptState {
     pub sweep: Hash,
+    /// See [`crate::api::RunPace::kind`].
+    pub kind: u64,
     pub is_interactive: bool,
     pub is_helper: bool,
     is_follower: bool,
+    /// Whether it is an heir that waits for its run.
+    pub is_waiting: AtomicBool,
     /// Whether it leads a sampled run.
     pub has_windows: AtomicBool,
     /// Whether it has had to begin again for want of memory.
@@ -78,9 +82,11 @@ impl AttemptState {
         let leads = !matches!(role, Role::Helper(_) | Role::Follower(_));
         Self {
             sweep,
+            kind: RequestId::of(&(sweep, &job.label, &job.varied)).0,
             is_interactive,
             is_helper: matches!(role, Role::Helper(_)),
             is_follower: matches!(role, Role::Follower(_)),
+            is_waiting: AtomicBool::new(matches!(role, Role::Heir)),
             has_windows: AtomicBool::new(false),
             is_narrowed: AtomicBool::new(false),
             began: Instant::now(),

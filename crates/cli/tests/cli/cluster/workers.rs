@@ -117,6 +117,7 @@ fn an_idle_worker_takes_a_stalled_run_over_and_the_first_is_told_to_drop_it() {
         move_seconds: 0.0,
         is_stalled: true,
         would_restart: false,
+        kind: 0,
     };
     let beat = Heartbeat {
         so_far: Vec::new(),
