@@ -123,7 +123,7 @@ impl Mirror {
                 && !self.is_too_small(turn.run, worker.memory_bytes)
         };
         // The worker's speed may have changed since it asked.
-        let speed = self.workers.get(&id).unwrap_or(worker).pace.speed;
+        let speed = self.workers.get(&id).unwrap_or(worker).pace.speed / self.paces.slowdown(id);
         let (waiting, free) = (fresh.or(windows), room.more_cores.saturating_add(1));
         if room.lenders.is_empty()
             && waiting.is_none_or(|it| !it.is_urgent())

@@ -45,7 +45,7 @@ struct Load {
 
 impl Mirror {
     pub fn forget_paces_of_ended_runs(&mut self) {
-        self.paces.retain(|run| self.queue.has(run));
+        self.paces.retain(|run| self.queue.has(run), |worker| self.workers.contains_key(&worker));
     }
 
     /// The cores of a run that is under way, or 1 if that is not known.
@@ -199,7 +199,7 @@ impl Mirror {
         let has_checkpoints = self.present_pace(run).is_some_and(|it| !it.would_restart);
         let loses_nothing = has_checkpoints && !self.depends_on_helpers(run);
         let is_measured = |id| speed > 0.0 && self.queue.is_settled(id) && loses_nothing;
-        let slowdown = pace.map_or(1.0, |it| self.paces.slowdown(it));
+        let slowdown = pace.map_or(1.0, |it| self.paces.slowdown(it.attempt.worker));
         Load {
             run,
             work_left: pace.and_then(|it| Some(it.work_left? / slowdown)),
@@ -292,15 +292,26 @@ mod tests {
 
         (0..9_i64).for_each(|number| mirror.queue.set(Hash::of(&number.to_le_bytes()), None));
         mirror.forget_paces_of_ended_runs();
+        mirror.note_worker(WorkerId(10), mirror.workers[&WorkerId(10)].clone());
+        assert_eq!([9, 10].map(|it| mirror.paces.slowdown(WorkerId(it))), [1.0, 3.0]);
         let slow = to_move(&mirror).unwrap();
         assert_eq!(slow, Hash::of(&10_i64.to_le_bytes()));
 
         let mut status = mirror.workers[&WorkerId(10)].clone();
-        status.pace.runs[0].attempt.claim = 1;
+        status.pace.runs[0].attempt.worker = WorkerId(0);
         let open = vec![status.pace.runs[0].attempt];
         mirror.queue.set(slow, Some(PendingRun { open, ..PendingRun::of("ann", false) }));
-        mirror.note_worker(WorkerId(10), status);
+        mirror.note_worker(WorkerId(0), status);
         assert_eq!(to_move(&mirror), None);
+
+        // The worker that it has left looks faster than this one, but takes nothing from it.
+        let pace = WorkerPace { speed: 2.0, runs: Vec::new() };
+        let idle = WorkerStatus { threads: 1, pace, ..WorkerStatus::default() };
+        let moves = [10, 1].map(|worker| {
+            mirror.note_worker(WorkerId(worker), idle.clone());
+            mirror.find_work((0, 1), WorkerId(worker), &idle, &Room::default()).is_some()
+        });
+        assert_eq!(moves, [false, true]);
     }
 
     #[test]

@@ -1,12 +1,12 @@
 //! What the workers have said of each run's pace, and what the runs that have ended say about that. It does no I/O.
 //!
 //! A worker times its cores on a small trial, which does not see slow memory or a busy neighbour. Those make a run
-//! seem to need more work. So a run that seems to need more than the other seeds of its scheme is taken to be slowed.
+//! seem to need more work. So a worker is taken to be slow if its run needs more than the other seeds of that scheme.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 
-use crate::Hash;
 use crate::api::{RunPace, WorkerPace};
+use crate::{Hash, WorkerId};
 
 /// The usual work of a kind of run is the median of at least and at most so many of the last that have ended.
 const MIN_PEERS: usize = 8;
@@ -16,10 +16,12 @@ const MAX_PEERS: usize = 64;
 pub(super) struct Paces {
     /// The last that was heard of each pending run. It outlasts the attempt, for the sake of the next.
     by_run: HashMap<Hash, RunPace>,
-    /// Those of them that have had several attempts. They may simply be larger than their peers.
+    /// Those of them that have had several attempts. Their work says nothing about any one worker.
     moved: HashSet<Hash>,
     /// By [`RunPace::kind`].
     peers: HashMap<u64, Peers>,
+    /// What the last run of each worker that could be compared has shown.
+    slowdowns: HashMap<WorkerId, f64>,
 }
 
 #[derive(Default)]
@@ -36,11 +38,21 @@ impl Paces {
             // A new attempt has no estimate of its own at first.
             let work_left = pace.work_left.or(last.and_then(|it| it.work_left));
             self.by_run.insert(run, RunPace { work_left, ..pace });
+            let usual = self.peers.get(&pace.kind).and_then(|it| it.usual_work);
+            if let Some((own, usual)) = whole_work(&pace).zip(usual)
+                && !self.moved.contains(&run)
+            {
+                self.slowdowns.insert(pace.attempt.worker, (own / usual).max(1.0));
+            }
         }
     }
 
-    /// Learns from the runs that have ended, and forgets them.
-    pub fn retain(&mut self, is_pending: impl Fn(Hash) -> bool) {
+    /// Learns from the runs that have ended, and forgets them and the workers that have left.
+    pub fn retain(
+        &mut self,
+        is_pending: impl Fn(Hash) -> bool,
+        is_present: impl Fn(WorkerId) -> bool,
+    ) {
         for (run, pace) in self.by_run.extract_if(|&run, _| !is_pending(run)) {
             self.moved.remove(&run);
             if let Some(work) = whole_work(&pace) {
@@ -49,6 +61,7 @@ impl Paces {
         }
         let kinds = HashSet::<u64>::from_iter(self.all().map(|it| it.kind));
         self.peers.retain(|kind, _| kinds.contains(kind));
+        self.slowdowns.retain(|&worker, _| !self.peers.is_empty() && is_present(worker));
     }
 
     pub fn get(&self, run: Hash) -> Option<&RunPace> {
@@ -63,17 +76,15 @@ impl Paces {
         !self.by_run.is_empty()
     }
 
-    /// How many times slower than its measured speed a run's worker seems to be. It is at least 1.
-    pub fn slowdown(&self, pace: &RunPace) -> f64 {
-        let usual = self.peers.get(&pace.kind).and_then(|it| it.usual_work);
-        let usual = usual.filter(|_| !self.moved.contains(&pace.attempt.run));
-        whole_work(pace).zip(usual).map_or(1.0, |(own, usual)| (own / usual).max(1.0))
+    /// How many times slower than its measured speed a `worker` seems to be. It is at least 1.
+    pub fn slowdown(&self, worker: WorkerId) -> f64 {
+        self.slowdowns.get(&worker).copied().unwrap_or(1.0)
     }
 
     /// The work that a run's next attempt need not do.
     pub fn work_done(&self, run: Hash) -> f64 {
         let pace = self.get(run).filter(|it| !it.would_restart);
-        pace.map_or(0.0, |it| it.work_done / self.slowdown(it))
+        pace.map_or(0.0, |it| it.work_done / self.slowdown(it.attempt.worker))
     }
 
     pub fn runs_with_several_threads(&self) -> impl Iterator<Item = Hash> {
