@@ -36,17 +36,24 @@ impl Cluster {
 
     /// However fast this machine is, the run of the only `worker` lasts until it has been measured.
     fn slow_down_until_measured(&self, worker: &Running) {
+        self.slow_down_until(worker, |status| {
+            status.pace.runs.iter().any(|it| it.work_left.is_some())
+        });
+    }
+
+    /// Holds back the run of the only `worker` until its status `is_so`, and returns the run's process.
+    fn slow_down_until(&self, worker: &Running, is_so: impl Fn(&WorkerStatus) -> bool) -> u32 {
         self.run_where("its attempt", |run| run.state == State::Running);
         let process = wait_for("its process", || child_of(worker.child.id()));
-        let is_measured = || {
+        let look = || {
             signal(process, Signal::STOP);
             std::thread::sleep(std::time::Duration::from_millis(100));
             let workers = self.workers();
             signal(process, Signal::CONT);
             std::thread::sleep(std::time::Duration::from_millis(50));
-            workers[0].pace.runs.first()?.work_left
+            is_so(&workers[0]).then_some(process)
         };
-        wait_for("its pace", is_measured);
+        wait_for("its worker's report", look)
     }
 
     /// Checks that the run of `long.toml` in `there` went on from a checkpoint, and gave what one machine gives.
@@ -220,9 +227,8 @@ fn a_sampled_run_that_takes_turns_with_another_owner_ends_with_the_result_of_one
     cluster.test_dir.write("sampled.toml", windows::SCENARIO);
     let worker = cluster.start(WORKER);
     let ann = cluster.start_as("ann", &format!("{} --out there", windows::RUN));
-    cluster.wait_for_progress();
     // However fast this machine is, the run lasts until its turn is over.
-    let process = child_of(worker.child.id()).unwrap();
+    let process = cluster.slow_down_until(&worker, |status| !status.progress.is_empty());
     signal(process, Signal::STOP);
     let _bob = cluster.start_as("bob", &format!("sweep scenario.toml {ENDLESS} --out bob"));
     cluster.run_where("Bob's turn", |run| run.owner == "bob" && !run.attempts.is_empty());
