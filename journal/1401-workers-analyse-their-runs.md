@@ -32,3 +32,14 @@ The client also downloads each bundle while it waits for the others.
 
 This was written before any machine was borrowed. Twelve runs of the hall need about 60 GB and 100 cores to end within ten minutes, which one shared machine does not have.
 How long does a client of 8 cores need after the last of them, and how much memory? The same machines can time a sweep of 500,000 runs with each server on a machine of its own.
+
+## Measured
+
+Those machines were not borrowed, for lack of time, so **the whole command has not been timed on the hall**. A small program judged two real sampled runs of `hall-16k`, each given six times, from their analyses, and made the report.
+
+| On a busy machine, with 8 threads | Time | CPU time | Memory |
+|---|--:|--:|--:|
+| One run, from its tables | 17.0 s | 17.5 s | 3.2 GB |
+| Twelve runs, from their analyses | 7.7 s | 9.0 s | 0.85 GB |
+
+That leaves out unpacking 2.4 GB of folders. An analysis has 24 to 28 MB, and costs its worker about 10 CPU seconds. After the last of 20 runs of `hall-512` [on many machines](1402-five-hundred-machines.md), the client needed 4 s and 0.75 GB.

@@ -18,7 +18,7 @@ The rates were measured once, at the start. With faults, 99 workers were cut off
 
 The goal of 70% is met without faults, and missed by a point with them. In all five sweeps, every run was saved and committed once, with the same digest, and 496 of those were also made alone.
 No lease was lost but those of the workers that were cut off. Leaving out the first and last hundred results, no gap between two was over 1.6 s.
-In the first sweep a server received about 100 MB of checkpoints a second, kept about 1 GB of them at most, and used under half of its cores and 250 MB. No run that lost its worker could count on a checkpoint.
+In the first sweep a server received about 100 MB of checkpoints a second, kept about 1 GB of them at most, and used under half of its cores and 250 MB. Few runs had one when they lost their workers: in the last sweep with faults, 63 resumed, against 67 moves and 97 losses.
 
 ### Where the time goes
 
@@ -79,7 +79,7 @@ The client's machine was otherwise nearly idle for these.
 |---|---|---|
 | `uneven --seconds 30`: five runs, speeds 1, 0.6 and 0.33 | 1.25 times the best | 1.05, or 1.10 at the speeds that the workers got |
 | Seven runs, speeds 1, 1, 0.6, 0.6 and 0.33 | 1.25 | **1.27, or 1.31**. It took 55 s, and a long run stayed on a worker of speed 0.6 |
-| That with `--with-faults`: a worker of speed 0.6 and a server are killed half-way | 1.3 times as long | 0.99, with the same digests. The first try was the one that ended badly, and here no worker came late |
+| That with `--with-faults`: a worker of speed 0.6 and a server are killed half-way | 1.3 times as long | 0.99, with the same digests. That flatters it, since the try without faults was the one above, and here no worker came late |
 | `accept --runs 500000`, three servers | 20 s, 1 GB | 18.9 s, 0.59 GB |
 
 For the last, the crate `cluster` is now compiled for speed. At the size setting it had used unoptimised copies of generic code from other crates. Keys are also hashed on all cores, and compared by their first word.
