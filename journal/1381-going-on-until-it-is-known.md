@@ -2,7 +2,7 @@
 
 ## The problem
 
-An unsure verdict [only offered a command](1162-what-decides-an-unsure-mark.md). What stays unsure is a real chance of a timeout, a setting that the fluid model ignores, or the width of an interval, and no further window removes any of those.
+An unsure verdict [only offered a command](1162-going-on-until-it-knows.md). What stays unsure is a real chance of a timeout, a setting that the fluid model ignores, or the width of an interval, and no further window removes any of those.
 But many such runs are not large. The exact runs of `hall-512` have 8.5 to 15 billion transmissions of work, and only those under 2.5 billion were exact by default.
 
 ## The decision

@@ -300,6 +300,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [All-to-alls back to back got the narrow intervals of halls](back-to-back-collectives-get-the-widths-of-halls.md)
 - [Estimates gave sure and wrong marks with slow receivers](estimates-misjudge-slow-receivers.md)
 - [A fluid run surely failed a read tail that packets meet under HPCC](fluid-run-surely-fails-a-read-tail-under-hpcc.md)
+- [Full coverage surely passed "no overflow" where packets overflow](full-coverage-misses-an-overflow-after-a-drift.md)
 
 ## Metrics, verdicts, causes and pages
 

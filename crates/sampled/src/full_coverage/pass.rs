@@ -307,7 +307,7 @@ impl<'scope, 'a> SpanPass<'scope, 'a> {
             survey: Some(survey),
             samples: &Vec::from_iter(samples),
         };
-        let estimation = gaps::at_full_coverage(&evidence, samples[0].window.span.until);
+        let estimation = gaps::at_full_coverage(&evidence, samples[0].window.span.until, &seams);
         let mut broken_promises = BTreeMap::<u8, BTreeSet<String>>::new();
         for (promise, way) in samples.iter().flat_map(|it| &it.packets.broken_promises) {
             broken_promises.entry(*promise).or_default().insert(way.clone());

@@ -37,7 +37,7 @@ use std::collections::BTreeMap;
 use fabric_model::Experiment;
 use fabric_model::fault::FaultKind;
 use fabric_model::units::{Bytes, Duration, Time};
-use fabric_records::{Effect, Estimation, Gap, Waiting};
+use fabric_records::{Effect, Estimation, Gap, Seam, Waiting};
 
 pub(crate) use changes::stale_spans;
 pub(crate) use exposure::{Exposure, ExposureMeter};
@@ -104,8 +104,13 @@ pub(crate) fn find(evidence: &Evidence<'_>) -> Estimation {
 
 /// Returns what is left open if all the traffic has had packets, which are those of a packet run until the `first_seam`.
 /// The intervals allow for the fluid model's errors by the drift at the seams. But a link that fails later meets the loads in
-/// other phases than in a packet run.
-pub(crate) fn at_full_coverage(evidence: &Evidence<'_>, first_seam: Time) -> Estimation {
+/// other phases than in a packet run. Loads also meet each other at the fluid model's times, so a kind of event that none of the
+/// `seams` has had is ruled out only if the buffers leave room.
+pub(crate) fn at_full_coverage(
+    evidence: &Evidence<'_>,
+    first_seam: Time,
+    seams: &[Seam],
+) -> Estimation {
     let (fabric, mut gaps) = (&evidence.experiment.fabric, Gaps::default());
     let cuts = fabric
         .faults
@@ -117,6 +122,16 @@ pub(crate) fn at_full_coverage(evidence: &Evidence<'_>, first_seam: Time) -> Est
         estimation.possible_timeout_ns = faults::find(evidence, &mut gaps).as_nanos();
         gaps.0.retain(|it| it.effects != ANY_SPEED);
     }
+    let is_unseen = |effect: &Effect| match effect {
+        Effect::Overflow => seams.iter().all(|it| it.overflow == 0),
+        Effect::Pauses => seams.iter().all(|it| it.longest_pause_ns == 0),
+        Effect::Trims => seams.iter().all(|it| it.trimmed_packets == 0),
+        Effect::Deadlocks => true,
+        _ => false,
+    };
+    let mut of_buffers = Gaps::default();
+    buffers::find(fabric, evidence.usage, &mut of_buffers);
+    gaps.0.extend(of_buffers.0.into_iter().filter(|gap| gap.effects.iter().any(is_unseen)));
     add_time_limit(evidence, &mut gaps);
     Estimation { gaps: gaps.0, ..estimation }
 }

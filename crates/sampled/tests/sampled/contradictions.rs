@@ -553,3 +553,21 @@ fn all_to_alls_back_to_back_are_not_like_those_of_the_halls() {
         training = [{ ranks = 64, placement = 'random', collective = 'all-to-all', bytes = '64MiB', iterations = 6 }]";
     assert_held("dcqcn", text, BusBandwidth);
 }
+
+#[test]
+fn full_coverage_allows_for_an_overflow_that_only_a_drift_has_hidden() {
+    // The last gather meets the read only with packets. The background gives the run enough traffic for several spans.
+    let text = "topology = { kind = 'star', hosts = 48 }
+        training = [{ ranks = '0-7', collective = 'gather', bytes = '8MiB', iterations = 30, compute = '2ms' }]
+        reads = [{ servers = '8-23', clients = '0', bytes = '290KiB', start = '81900us' }]
+        background = [{ hosts = '24-47', load = 0.5, duration = '85ms', bytes = '256kB' }]
+        switch.queue_limit = '4.7MB'
+        priorities.lossless = []";
+    let packets = run_under("dcqcn", text, &[]);
+    let full = run_under("dcqcn", text, &["engine=sampled", "coverage=100%"]);
+    assert!(full.summary.seams().len() > 1 && packets.metrics.get(Overflow) > Some(0.0));
+    for metric in [Overflow, ReadP99] {
+        let (figure, [low, high]) = (packets.metrics.get(metric).unwrap(), interval(&full, metric));
+        assert!((low..=high).contains(&figure), "{metric:?}: {low} to {high} for {figure}");
+    }
+}

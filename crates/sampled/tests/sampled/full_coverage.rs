@@ -89,13 +89,18 @@ fn the_tables_have_every_message_once_and_the_pauses_of_packets() {
 }
 
 #[test]
-fn gaps_of_the_fluid_model_close() {
-    let sets = ["nic.cnp_priority=3", "switch.queue_limit=5MB"];
-    let [fluid, full] =
-        [&["engine=fluid"][..], &FULL].map(|it| run(&[&sets, it].concat(), &Means::default()));
-    assert!(fluid.summary.estimation.unwrap().gaps.len() >= 2);
-    assert_eq!(full.summary.estimation.unwrap().gaps, []);
-    assert_eq!(full.sources[&Metric::Overflow.into()].interval.unwrap().map(|it| it.0), [0.0; 2]);
+fn gaps_of_the_fluid_model_close_unless_a_drift_could_fill_a_queue() {
+    for (limit, open) in [("switch.queue_limit=none", 0), ("switch.queue_limit=5MB", 1)] {
+        let sets = ["nic.cnp_priority=3", limit];
+        let [fluid, full] =
+            [&["engine=fluid"][..], &FULL].map(|it| run(&[&sets, it].concat(), &Means::default()));
+        assert!(fluid.summary.estimation.unwrap().gaps.len() > open);
+        let gaps = full.summary.estimation.unwrap().gaps;
+        assert_eq!(gaps.len(), open, "{gaps:?}");
+        assert!(gaps.iter().all(|it| it.reason.contains("switch.queue_limit")), "{gaps:?}");
+        let overflow = full.sources[&Metric::Overflow.into()].interval.unwrap().map(|it| it.0);
+        assert_eq!(overflow, [0.0, if open == 0 { 0.0 } else { f64::INFINITY }]);
+    }
 }
 
 #[test]
