@@ -368,6 +368,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1270 [An outside check of runs that move](1270-checking-runs-that-move.md)
 - 1400 [A thousand workers with long runs](1400-a-thousand-workers.md)
 - 1401 [Workers analyse their runs](1401-workers-analyse-their-runs.md)
+- 1402 [Five hundred machines](1402-five-hundred-machines.md)
 
 ## The live fabric
 

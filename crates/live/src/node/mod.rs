@@ -255,14 +255,7 @@ impl<'a> Process<'a> {
         }
         self.links.maintain(passed);
         self.pacer.accrue(passed, self.now, self.links.frontier);
-        if self.nic_adapter.is_none() && (self.is_fabric_older() || self.is_outrun_at_start()) {
-            self.rollback_guard.handle_early_start();
-        }
-        // A NIC repeats its word from half the lag at which a leaf withdraws it, so that the last one stands.
-        let is_behind = self.links.frontier > self.now + self.max_skew();
-        if let Some(nic_adapter) = self.nic_adapter.as_mut().filter(|_| is_behind) {
-            nic_adapter.vouch_again();
-        }
+        self.heed_frontier();
         self.handle_link_events()?;
         for (host, socket) in self.links.replication_calls.drain(..) {
             self.backups.serve(host, socket);
@@ -442,6 +435,18 @@ impl<'a> Process<'a> {
             self.outcomes.is_replacement = self.folder.is_replacement(self.id);
         }
         Ok(())
+    }
+
+    /// Lets the latest time that any node has reached bear on what NICs have said of their histories.
+    fn heed_frontier(&mut self) {
+        if self.nic_adapter.is_none() && (self.is_fabric_older() || self.is_outrun_at_start()) {
+            self.rollback_guard.handle_early_start();
+        }
+        // A NIC repeats its word from half the lag at which a leaf withdraws it, so that the last one stands.
+        let is_behind = self.links.frontier > self.now + self.max_skew();
+        if let Some(nic_adapter) = self.nic_adapter.as_mut().filter(|_| is_behind) {
+            nic_adapter.vouch_again();
+        }
     }
 
     /// A NIC's word on its history rests on the fabric's time as it knows it. So a leaf withdraws the word of any

@@ -107,7 +107,8 @@ impl DocaRtt {
 
 impl Scheme for DocaRtt {
     const NAME: &'static str = "doca-rtt";
-    const SUMMARY: &'static str = "NVIDIA's open example of an RTT control: probes, CNPs, no window";
+    const SUMMARY: &'static str =
+        "NVIDIA's open example of an RTT control: probes, CNPs, no window";
     const CAVEAT: Option<&'static str> = Some(
         "It is the example in NVIDIA's DOCA samples, and not ZTR-RTT, whose law is not public. Its \
          results do not predict ZTR-RTT's or Spectrum-X's.",
@@ -133,7 +134,11 @@ impl Scheme for DocaRtt {
 
     fn validate(&self) -> Result<(), Invalid> {
         let is_share = self.decrease > 0.0 && self.decrease * LOSS_CUTS <= 1.0;
-        require(is_share, "decrease", "above 0 and at most 0.2, as a loss takes five times as much")?;
+        require(
+            is_share,
+            "decrease",
+            "above 0 and at most 0.2, as a loss takes five times as much",
+        )?;
         require_fraction(self.increase, "increase")?;
         require_fraction(self.initial_share, "initial_share")?;
         // The NIC counts rates in 2^-20 of its line rate.
