@@ -487,7 +487,8 @@ def test_a_folder_of_another_command_displays_as_that_printed_it(words):
 
 
 def test_a_varied_key_may_have_the_name_of_a_column():
-    sweep = fb.sweep(INCAST, {"name": ["a", "b"], "coverage": ["50%"]}, schemes="dcqcn", engine="sampled")
+    vary = {"name": ["a", "b"], "coverage": ["50%"], "max_exact_work": [0]}
+    sweep = fb.sweep(INCAST, vary, schemes="dcqcn", engine="sampled")
     assert list(sweep.metrics["vary.coverage"]) == ["50%", "50%"]
     assert set(sweep.table("nodes")["vary.name"]) == {"a", "b"}
     row = sweep.metrics.iloc[0]
