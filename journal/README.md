@@ -369,6 +369,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1400 [A thousand workers with long runs](1400-a-thousand-workers.md)
 - 1401 [Workers analyse their runs](1401-workers-analyse-their-runs.md)
 - 1402 [Five hundred machines](1402-five-hundred-machines.md)
+- 1475 [An outside check of spans, the cluster and the live fabric](1475-outside-check-of-spans-and-the-cluster.md)
 
 ## The live fabric
 
