@@ -38,6 +38,6 @@ Two copies of the hall's first 40 ms ran side by side on a busy machine. They to
 |---|---|
 | Never give memory back | One window peaked at 2.6 GB, of which about 1 GB was in use, because its growing lists left their old places behind |
 | [An extent hook](patches/1341-extent-hooks.patch) that gives back only whole huge pages | 99% of the hall stayed on huge pages. **But the run hung after 715 s.** With custom hooks, jemalloc 5.3 may set up a thread's cache while it holds the lock on its extents, and then waits for itself. The peaks of small runs also grew by 37% to 43% |
-| **Keep freed memory for 15 minutes, and give it back when memory is short** | Kept, for `run`. Allocations of 8 MB or more are still given back at once, and so is everything before the report |
+| **Keep freed memory for 15 minutes, and give it back when memory is short** | Kept, for `run`. Allocations of 8 MB or more are still given back at once, and so is everything before the report. [The hall](1344-where-the-time-goes-now.md) then had 63% on huge pages after seven minutes |
 
 Memory is short when the process has 88% of its limit, or the machine has less than 12% left. A run then behaves as before.
