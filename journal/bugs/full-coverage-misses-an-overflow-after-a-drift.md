@@ -12,9 +12,11 @@ All gaps of buffers closed at full coverage, since all traffic had packets. But 
 
 If no span had an overflow, a pause, a trim or a deadlock, the gaps that could bring one stay open, as at any other coverage. The figure itself is still 0, so the mark is unsure and not failed.
 
+Spans also draw other bit errors than a packet run, and `drops = "none"` surely passed where packets lost three. The gaps of bit errors now always stay open.
+
 ## Test
 
-`full_coverage_allows_for_an_overflow_that_only_a_drift_has_hidden`.
+`full_coverage_allows_for_bit_errors_that_no_span_drew`, and `full_coverage_allows_for_an_overflow_that_only_a_drift_has_hidden`.
 
 An earlier test required every gap to close beside a queue limit, which was the bug. It now requires that without the limit, and that only the limit's gap stays open with it.
 

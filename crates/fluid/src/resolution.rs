@@ -37,7 +37,7 @@ pub struct Resolution {
 
 impl Resolution {
     /// A step is no longer than the shortest round trip, so that feedback about it never arrives within it. A NIC sends
-    /// once in each step, so with [chains](has_chains) the limit is one way. A very large run takes longer steps.
+    /// once in each step, so with chains the limit is one way. A very large run takes longer steps.
     ///
     /// An incast brings many steps' worth of queue within one step, and telemetry then decides which senders starve. So a
     /// run that has both and can do without shortcuts takes the shortest step that its links allow; see journal/965.

@@ -21,7 +21,7 @@ type Arriving = FxHashSet<(NodeId, u32, u64)>;
 /// The shares of the pieces on QPs that have been sent, and that have arrived, by their joins and the slots of those QPs.
 type Pieces = FxHashMap<(JoinId, u32), [f64; 2]>;
 
-/// The state of all hosts, in which the QPs that [sleep](crate::nic::sleep) are still bytes.
+/// The state of all hosts, in which the QPs that sleep are still bytes.
 pub struct Snapshot {
     /// It lacks those QPs.
     pub awake: HandOver,

@@ -259,7 +259,10 @@ fn of_loads(
 }
 
 /// A load is spared if it is unlikely to lose a packet that no later one reveals.
-fn bit_errors(Evidence { experiment, usage, meter, .. }: &Evidence<'_>, gaps: &mut Gaps) {
+pub(super) fn bit_errors(
+    Evidence { experiment, usage, meter, .. }: &Evidence<'_>,
+    gaps: &mut Gaps,
+) {
     if !usage.observed.has_corruption {
         return;
     }

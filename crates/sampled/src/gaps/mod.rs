@@ -122,6 +122,11 @@ pub(crate) fn at_full_coverage(
         estimation.possible_timeout_ns = faults::find(evidence, &mut gaps).as_nanos();
         gaps.0.retain(|it| it.effects != ANY_SPEED);
     }
+    // Spans draw other bit errors than a packet run does.
+    let mut of_bit_errors = Gaps::default();
+    faults::bit_errors(evidence, &mut of_bit_errors);
+    gaps.0.retain(|it| !of_bit_errors.0.contains(it));
+    gaps.0.append(&mut of_bit_errors.0);
     let is_unseen = |effect: &Effect| match effect {
         Effect::Overflow => seams.iter().all(|it| it.overflow == 0),
         Effect::Pauses => seams.iter().all(|it| it.longest_pause_ns == 0),

@@ -571,3 +571,23 @@ fn full_coverage_allows_for_an_overflow_that_only_a_drift_has_hidden() {
         assert!((low..=high).contains(&figure), "{metric:?}: {low} to {high} for {figure}");
     }
 }
+
+#[test]
+fn full_coverage_allows_for_bit_errors_that_no_span_drew() {
+    let text = "seed = 147738
+        topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 2, rate = '25Gbps' }
+        nic.rto = '4ms'
+        jobs = [{ ranks = '9,17,1,12,11,22,31,30,0,8,4,13,26,7,5,21', model = { parameters = 4000000.0, layers = 4, hidden = 512, sequence = 256, experts = 16, experts_per_token = 2, expert_parameters = 3000000.0 }, parallelism = { expert = 8 }, routing = { imbalance = 3 }, compute = { forward = '7ms' }, iterations = 4 }]
+        writes = [{ servers = '3,29,9', clients = '24,20,23,2,6,15,19,16', count = 16, bytes = '4MiB', within = '70ms' }]
+        reads = [{ servers = '11,22,31,30,0,8,4,13,26,7,5,21,24,20,23,2,6,15,19,16', clients = '14,18', count = 30, bytes = '512KiB', within = '70ms' }]
+        nic.send_latency = '3us'
+        nic.receive_latency = '3us'
+        nic.reaction = '10us'
+        nic.recovery = 'selective-repeat'
+        faults = [{ kind = 'bit_errors', a = 'leaf-0', b = 'spine-0', ber = 1e-09, at = '63003us' }]
+        span = '20ms'";
+    let drops = run_under("dcqcn", text, &[]).metrics.get(Drops).unwrap();
+    let full = run_under("dcqcn", text, &["engine=sampled", "coverage=100%"]);
+    assert!(drops > 0.0 && full.metrics.get(Drops) == Some(0.0));
+    assert!(interval(&full, Drops)[1] >= drops);
+}
