@@ -925,6 +925,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A run was handed on although no server had room for its checkpoint](a-run-is-handed-on-without-room-for-its-checkpoint.md)
 - [A run moved to a broken machine again and again](a-run-moves-to-a-broken-machine-again-and-again.md)
 - [Estimates surely passed a job's median slowdown that packets missed](estimates-miss-the-slowdown-of-short-slices.md)
+- [The test of a partial fetch raced with its run](test-of-a-partial-fetch-races-with-its-run.md)
 
 ## The live fabric
 

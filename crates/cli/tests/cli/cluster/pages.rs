@@ -2,9 +2,10 @@
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use fabric_cluster::ClusterFile;
+use rustix::process::Signal;
 
 use super::{Cluster, ENDLESS};
-use crate::harness::wait_for;
+use crate::harness::{signal, wait_for};
 use crate::site::{
     Site, assert_shows_hostile_name_as_text, assert_status, follow, hostile_scenario, wait_for_text,
 };
@@ -227,10 +228,10 @@ fn a_fetch_removes_the_verdict_that_lacks_its_runs_and_records_the_runs_that_it_
     fetch("o").exits(0).complains("was removed");
     assert!(!has_verdict());
 
-    // A run that needs two workers stays queued.
+    // Without a worker, the third seed stays queued.
+    signal(cluster.status().workers[0].pid, Signal::KILL);
     let earlier = newest_sweep(&cluster);
-    let _waiting =
-        cluster.test_dir.start(&format!("{run} --seeds 3 --processes 2 --cluster c/cluster.toml"));
+    let _waiting = cluster.test_dir.start(&format!("{run} --seeds 3 --cluster c/cluster.toml"));
     wait_for("the sweep", || (newest_sweep(&cluster) != earlier).then_some(()));
     fetch("part").exits(3);
     cluster.test_dir.call("report part").prints("This is partial");
