@@ -926,6 +926,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A run moved to a broken machine again and again](a-run-moves-to-a-broken-machine-again-and-again.md)
 - [Estimates surely passed a job's median slowdown that packets missed](estimates-miss-the-slowdown-of-short-slices.md)
 - [The test of a partial fetch raced with its run](test-of-a-partial-fetch-races-with-its-run.md)
+- [A sampled run was called too large without a try on one core](sampled-run-is-too-large-before-its-pass-begins.md)
 
 ## The live fabric
 

@@ -155,7 +155,7 @@ impl Worker {
             let fewer = cores.count().clamp(task.threads, task.max_threads.max(task.threads)) / 2;
             let is_too_large = matches!(result, Err(AttemptFailure(Cause::OutOfMemory, _)));
             let can_shrink = fewer > 0 || !state.is_narrowed.load(Relaxed);
-            if !(is_too_large && state.has_windows.load(Relaxed) && can_shrink) {
+            if !(is_too_large && state.is_sampled.load(Relaxed) && can_shrink) {
                 state.is_running.store(false, Relaxed);
                 return Ok((result?, dir));
             }

@@ -10,6 +10,7 @@ use std::{fs, io, thread};
 
 use fabric_engine::{MemoryNeeds, Mesh, Placement, RunControl, SpareCores, serve_as_follower};
 use fabric_model::Census;
+use fabric_model::settings::Engine;
 use fabric_records::Run;
 use fabric_study::{InputFile, Job, MeasuredRun, PreparedRun, Recovery, encoded_analysis};
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -233,6 +234,9 @@ impl Task {
         let (scenario, cluster) = (job.load()?, updates.cluster.subscribe());
         if scenario.stops_at_miss() {
             report(&Report::NoCheckpoints);
+        }
+        if scenario.engine(&job.label)? == Engine::Sampled {
+            report(&Report::IsSampled);
         }
         let interval = self.job.job_options.checkpoint_every;
         let recovery = Recovery { store: Some(store), interval, may_resume: false };

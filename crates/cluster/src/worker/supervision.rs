@@ -38,7 +38,8 @@ pub(super) struct AttemptState {
     is_follower: bool,
     /// Whether it is an heir that waits for its run.
     pub is_waiting: AtomicBool,
-    /// Whether it leads a sampled run.
+    pub is_sampled: AtomicBool,
+    /// Whether it leads a sampled run whose pass has begun.
     pub has_windows: AtomicBool,
     /// Whether it has had to begin again for want of memory.
     pub is_narrowed: AtomicBool,
@@ -87,6 +88,7 @@ impl AttemptState {
             is_helper: matches!(role, Role::Helper(_)),
             is_follower: matches!(role, Role::Follower(_)),
             is_waiting: AtomicBool::new(matches!(role, Role::Heir)),
+            is_sampled: AtomicBool::new(false),
             has_windows: AtomicBool::new(false),
             is_narrowed: AtomicBool::new(false),
             began: Instant::now(),
@@ -152,6 +154,7 @@ impl AttemptState {
     /// Takes in a report that changes neither its cores nor its outcome.
     fn note(&self, report: Report) {
         match report {
+            Report::IsSampled => self.is_sampled.store(true, Relaxed),
             Report::CanGrow => self.has_windows.store(true, Relaxed),
             Report::PartialGang(size) => _ = self.partial_gang.set(size),
             Report::SoFar(figures) => _ = self.so_far.send_replace(Some(*figures)),

@@ -60,6 +60,8 @@ pub(super) enum Report {
     },
     /// It has no more use for so many of its cores.
     Freed(usize),
+    /// Its run is sampled, and so needs less memory on fewer cores. It says so before it has taken much.
+    IsSampled,
     /// It leads a sampled run, which can use any cores that come free.
     CanGrow,
     /// It holds a partition of a split run, which mostly waits for the other workers. If that counted

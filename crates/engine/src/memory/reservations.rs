@@ -93,8 +93,7 @@ impl MemoryNeeds {
 
     /// Does as [`Self::reserve`], but returns `None` in place of waiting.
     pub fn try_reserve(self) -> Result<Option<Reservation>, String> {
-        let (limit, mut ledger) = (self.limit()?, Ledger::lock());
-        Ok(self.fits(ledger.held, limit).then(|| ledger.reserve(self.of_run())))
+        Ok(self.try_reserve_within(self.limit()?))
     }
 
     /// Returns what reserves the memory of this run's windows.
@@ -130,6 +129,11 @@ impl MemoryNeeds {
         let window = if self.has_windows { self.window_bytes as u64 } else { 0 };
         let for_windows = (window as f64 * WINDOWS_PER_RUN) as u64;
         Held { of_runs: self.bytes as u64 - window + for_windows, for_windows, of_windows: 0 }
+    }
+
+    fn try_reserve_within(self, limit: u64) -> Option<Reservation> {
+        let mut ledger = Ledger::lock();
+        self.fits(ledger.held, limit).then(|| ledger.reserve(self.of_run()))
     }
 
     fn reserve_within(self, limit: u64) -> Reservation {
@@ -253,6 +257,9 @@ mod tests {
         drop((runs, under_way, second));
 
         let needs = MemoryNeeds { has_windows: false, ..needs };
+        let first = [(); 6].map(|()| needs.try_reserve_within(100));
+        assert_eq!(first.into_iter().flatten().count(), 2);
+
         let running = AtomicU32::new(0);
         let run = || {
             for _ in 0..200 {
