@@ -88,7 +88,6 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [Two servers got a ring where NCCL takes a tree](two-servers-never-get-nccls-tree.md)
 - [A small worker ended an attempt that it had not joined](follower-ends-an-attempt-before-it-has-joined.md)
 - [Under `credit` and `rccc`, a reply moved the grants of another QP](a-reply-moves-the-grants-of-another-qp.md)
-- [An outage in the middle of a move counted as two losses](an-outage-during-a-move-counts-twice.md)
 - [Incasts whose receiver and senders were both drawn from all hosts were refused](incasts-among-all-hosts-are-refused.md)
 - [Under CBFC, a fabric that was mostly paused had no pause frames](credits-pause-a-port-without-a-pause-frame.md)
 
@@ -301,6 +300,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [Estimates gave sure and wrong marks with slow receivers](estimates-misjudge-slow-receivers.md)
 - [A fluid run surely failed a read tail that packets meet under HPCC](fluid-run-surely-fails-a-read-tail-under-hpcc.md)
 - [Full coverage surely passed "no overflow" where packets overflow](full-coverage-misses-an-overflow-after-a-drift.md)
+- [Estimates surely passed a job's median slowdown that packets missed](estimates-miss-the-slowdown-of-short-slices.md)
 
 ## Metrics, verdicts, causes and pages
 
@@ -924,9 +924,9 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A run that took turns with another owner's never ended](a-run-that-takes-turns-never-ends.md)
 - [A run was handed on although no server had room for its checkpoint](a-run-is-handed-on-without-room-for-its-checkpoint.md)
 - [A run moved to a broken machine again and again](a-run-moves-to-a-broken-machine-again-and-again.md)
-- [Estimates surely passed a job's median slowdown that packets missed](estimates-miss-the-slowdown-of-short-slices.md)
 - [The test of a partial fetch raced with its run](test-of-a-partial-fetch-races-with-its-run.md)
 - [A sampled run was called too large without a try on one core](sampled-run-is-too-large-before-its-pass-begins.md)
+- [An outage in the middle of a move counted as two losses](an-outage-during-a-move-counts-twice.md)
 
 ## The live fabric
 
