@@ -1,4 +1,4 @@
-//! `powertcp` against figures from its authors' simulator. `docs/schemes/powertcp.md` has them all.
+//! `powertcp` against figures from its authors' simulator. `validation/schemes.md` has them all.
 
 use std::path::Path;
 
