@@ -2,7 +2,7 @@
 
 ## The problem
 
-After [the first cut](1460-a-shorter-manual.md), the manual had 70,358 words beside the generated settings, and the goal is about 50,000. This entry is about the 56,140 that are not on the estimates, the study, validation or the benchmarks.
+After [the first cut](1460-the-manual.md), the manual had 70,358 words beside the generated settings, and the goal is about 50,000. This entry is about the 56,140 that are not on the estimates, the study, validation or the benchmarks.
 Each of those pages was read beside the reference of settings, `--help`, the notes that `config` prints, and the list of promises.
 
 ## What was done
@@ -30,4 +30,4 @@ The tables of fields, such as those of the run folder, the verdict and the HTTP 
 
 A reader must follow a link to see a scheme's parameters or its figures, and must run an export to learn how each value is rounded.
 
-The measured errors of `describe` (0.5 to 1.7 times for time, 0.75 to 1.65 for memory) were not put back. Its costs have been fitted again since, so the manual says only "a factor of two", which a test checks.
+The measured errors of `describe` (0.5 to 1.7 times for time, 0.75 to 1.65 for memory) were not put back. Its costs have been fitted again since, so the manual says only "a factor of two", as the command does.
