@@ -48,7 +48,7 @@ Only one scenario was large enough for a true estimate at the default coverage. 
 | A job's `slowdown_p50` was a third of that of packets, and surely passed. The fluid engine's interval missed too | The four marks above | [It has no bounds](bugs/estimates-miss-the-slowdown-of-short-slices.md) |
 | A count that no span had was surely zero | The two marks above, and then a read aimed at a job's drift, with default spans | [Fixed](bugs/full-coverage-misses-an-overflow-after-a-drift.md). Both cases are unsure on 0edc5660 |
 | Drops under bit errors are surely zero if no span had any | The last mark above | [Open](bugs/full-coverage-misses-an-overflow-after-a-drift.md) |
-| A timeout that only the fluid model had stays in the figures, though its mark is unsure | The search for that read's time | [Open](../known-issues/estimates/full-coverage-keeps-a-timeout-of-the-fluid-model/README.md) |
+| A timeout that only the fluid model had stays in the figures, though its mark is unsure | The search for that read's time | [Fixed](bugs/full-coverage-keeps-a-timeout-of-the-fluid-model.md) |
 
 Moving a seam through an incast, at 17 offsets, gave no wrong count. One table of slowdowns at full coverage had six slices with a slowdown of 0, which we did not trace.
 

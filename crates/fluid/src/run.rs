@@ -308,6 +308,17 @@ impl<'a> Fluid<'a> {
         snapshot::take(&self.state.domains, self.state.now, &self.net, false)
     }
 
+    /// Returns the latest time at which a QP that has lost packets will notice, unless later packets show that sooner.
+    /// A [snapshot](Self::snapshot) has no such waits, so packets that take over resend at once.
+    pub fn last_awaited_timeout(&self) -> Option<Time> {
+        let hosts = self.state.domains.iter().flat_map(|domain| &domain.hosts);
+        hosts
+            .flat_map(|host| host.nic.open_qps())
+            .filter_map(|qp| qp.awaited_timeout())
+            .max()
+            .map(time)
+    }
+
     /// Returns the tag of the oldest message on each QP. It looks only at one host in so many as the `stride`, and
     /// successive values of `turn` give the other hosts.
     pub fn tags_under_way(&self, stride: usize, turn: usize) -> impl Iterator<Item = TagId> {

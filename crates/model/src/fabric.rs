@@ -16,12 +16,12 @@ pub use slowest_link::SlowestLink;
 use crate::ecn::EcnTable;
 use crate::fault::{FailurePlan, Fault, FaultKind};
 use crate::hardware::Hardware;
-use crate::ids::{NodeId, PortId, QpId};
+use crate::ids::{NodeId, PortId, Priority, QpId};
 use crate::latency::Latency;
 use crate::path_lengths::LeafDistances;
 use crate::record::PathRecords;
 use crate::round_trips::{RoundTrips, UnloadedPaths};
-use crate::schemes::{AnyScheme, Needs};
+use crate::schemes::{AnyScheme, Needs, Path};
 use crate::settings::{
     CollectiveSchedule, PathSelection, QpCount, ReceiverLearns, RecordSettings, Settings,
 };
@@ -184,6 +184,26 @@ impl Fabric {
                 }
             };
         UnloadedPaths { has_link_loss: paths.has_link_loss || self.has_bit_errors, ..paths }
+    }
+
+    /// Returns what the scheme knows of a QP that `src` has on this `port`.
+    pub fn path_of_qp(
+        &self,
+        (src, port): (NodeId, PortId),
+        dst: NodeId,
+        priority: Priority,
+    ) -> Path {
+        let uses = |&other: &_| other == port || self.settings.nic.sprays_over_ports();
+        let ports = self.topology.ports_towards(src, dst).filter(uses);
+        let rates = ports.map(|port| self.topology.ports(src)[port.index()].cable.rate);
+        Path {
+            line_rate: rates.fold(Rate::default(), |sum, rate| sum + rate),
+            receiver_rate: self.receiver_rate((src, port), dst),
+            base_rtt: self.unloaded_paths(src, dst).base_rtt,
+            network_rtt: self.base_rtt,
+            packet: self.stream_span(self.settings.packet.payload),
+            is_trimmed: self.settings.trims(priority),
+        }
     }
 
     /// Returns the rate at which `dst` can take in the packets of one QP that `src` has on this `port`.

@@ -96,6 +96,18 @@ pub struct Drift {
     pub apart_ns: u64,
     /// How much later than the fluid model packets came to the end of the span's traffic. It is negative if they were earlier.
     pub lag_ns: i64,
+    /// How the rates that the next span inherits differ from those of this span's packets, if they do.
+    #[serde(default)]
+    pub inherited: Option<Inheritance>,
+}
+
+/// A difference between the engines' rates at a hand-over, which only the scheme's timers will undo.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Inheritance {
+    /// The logarithm of the factor between the rates of the slowest QPs.
+    pub rates_apart: f64,
+    /// How long the slowest takes to double its rate, or to recover.
+    pub lasts_ns: u64,
 }
 
 /// A time that was simulated with packets.

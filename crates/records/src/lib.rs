@@ -49,7 +49,7 @@ mod writer;
 pub use cell::Real;
 pub use checksum::{add_checksum, has_valid_checksum};
 pub use condensed::{Condensed, Occurrences, UnsentSlices};
-pub use engine::{Doubt, Drift, Engine, Estimate, SampledWindow, Sampling, Seam};
+pub use engine::{Doubt, Drift, Engine, Estimate, Inheritance, SampledWindow, Sampling, Seam};
 pub use error::Error;
 pub use estimation::{Effect, Estimation, Gap, Waiting};
 pub use external_vec::ExternalVec;

@@ -25,8 +25,8 @@ use std::collections::VecDeque;
 
 use fabric_model::ids::Priority;
 use fabric_model::random::Random;
-use fabric_model::schemes::{AnyState, Path, SendLimits};
-use fabric_model::units::{Bytes, Rate};
+use fabric_model::schemes::{AnyState, SendLimits};
+use fabric_model::units::Bytes;
 use fabric_model::workload::ReadyMessage;
 use serde::{Deserialize, Serialize};
 
@@ -186,17 +186,7 @@ impl Qp {
     ) -> Self {
         let (net, priority) = (cx.net, first.message.priority);
         let (fabric, Address { src, dst, .. }) = (net.fabric, address);
-        let uses = |&port: &_| port == address.port || fabric.settings.nic.sprays_over_ports();
-        let ports = fabric.topology.ports_towards(src, dst).filter(uses);
-        let rates = ports.map(|port| fabric.topology.ports(src)[port.index()].cable.rate);
-        let path = Path {
-            line_rate: rates.fold(Rate::default(), |sum, rate| sum + rate),
-            receiver_rate: fabric.receiver_rate((src, address.port), dst),
-            base_rtt: fabric.unloaded_paths(src, dst).base_rtt,
-            network_rtt: fabric.base_rtt,
-            packet: fabric.stream_span(fabric.settings.packet.payload),
-            is_trimmed: fabric.settings.trims(priority),
-        };
+        let path = fabric.path_of_qp((src, address.port), dst, priority);
         let control = Control::new(path, net);
         let mut qp = Self {
             slot,

@@ -50,6 +50,11 @@ impl Recovery {
 }
 
 impl Qp {
+    /// Returns when a probe or its timeout will reveal a loss, if no later packet has yet.
+    pub fn awaited_timeout(&self) -> Option<Picos> {
+        self.recovery.as_ref().filter(|it| it.unseen > 0).map(|it| it.timeout_at)
+    }
+
     /// Accounts for the losses of a `passage`, and returns how many of its bytes the receiver accepts.
     pub(super) fn accept(&mut self, passage: &Passage, cx: &mut Context<'_>) -> u64 {
         let accepted = self.sort_arrivals(passage, cx);

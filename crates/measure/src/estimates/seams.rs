@@ -1,12 +1,12 @@
 //! The intervals of a run with full coverage, all of whose figures were measured on packets.
 //!
 //! Its spans inherit the fluid model's rates and phases, and have other luck than a packet run. Both show in how far the two
-//! engines drifted apart within the spans, so that drift scales a width. `fabric-bench validate intervals --full-coverage` writes
+//! engines drifted apart within the spans, and in how far their rates differed at the hand-overs. That scales a width. `fabric-bench validate intervals --full-coverage` writes
 //! the table of those widths, and `docs/full-coverage.md` gives the method.
 
 use std::sync::LazyLock;
 
-use fabric_records::{Drift, Engine, LoadKind, Seam};
+use fabric_records::{Drift, Engine, Inheritance, LoadKind, Seam};
 use itertools::Itertools;
 
 use super::cores::Subject;
@@ -50,7 +50,7 @@ pub(super) fn interval(subject: Subject<'_>, seams: &[Seam], source: &mut Proven
     let evidence = Evidence {
         core: core(subject, &drifts).map(|end| Figure(end + offset)),
         network_share: subject.network_share(),
-        spread: spread(subject, &drifts),
+        spread: spread(subject, &drifts).max(inherited(&drifts)),
         is_tested: true,
         // A row of halls needs a busy time, which a share of background traffic has too.
         busy_ns: subject.busy_ns().max(offset),
@@ -85,23 +85,55 @@ fn events_of(metric: Metric) -> Option<fn(&Seam) -> u64> {
     })
 }
 
-/// Returns the drifts of the traffic that a figure is about.
-fn drifts<'a>(subject: Subject<'a>, seams: &'a [Seam]) -> Vec<&'a Drift> {
+/// The drift of one tag, with the time of its seam.
+type DriftAt<'a> = (u64, &'a str, &'a Drift);
+
+/// Returns the drifts of the traffic that a figure is about, in order of time.
+fn drifts<'a>(subject: Subject<'a>, seams: &'a [Seam]) -> Vec<DriftAt<'a>> {
     let mut tags = Vec::from_iter(subject.tag.into_iter().chain([""]));
     for load in subject.loads().filter(|it| subject.tag == Some(&it.tag)) {
         if let LoadKind::Job { tags: own, .. } = &load.kind {
             tags.extend(own.iter().map(String::as_str));
         }
     }
-    let all = seams.iter().flat_map(|it| &it.drifts);
-    let own = all.filter(|(tag, _)| subject.tag.is_none() || tags.contains(&tag.as_str()));
-    own.map(|(_, drift)| drift).collect()
+    let all = seams
+        .iter()
+        .flat_map(|seam| seam.drifts.iter().map(|(tag, it)| (seam.at_ns, tag.as_str(), it)));
+    all.filter(|(_, tag, _)| subject.tag.is_none() || tags.contains(tag)).collect()
+}
+
+/// Returns how far the rates that spans have inherited can have moved a figure, as a logarithm.
+///
+/// A difference of rates acts on the share of the traffic that comes while it lasts. Each arose in a span of its own, so they
+/// add up as independent errors do.
+fn inherited(drifts: &[DriftAt<'_>]) -> f64 {
+    let all: u64 = drifts.iter().map(|it| it.2.packets_ns).sum();
+    let mut variance = 0.0;
+    for of_tag in drifts.iter().sorted_by_key(|it| it.1).chunk_by(|it| it.1).into_iter() {
+        let own = Vec::from_iter(of_tag.1);
+        for (index, &&(at_ns, _, drift)) in own.iter().enumerate() {
+            let Some(Inheritance { rates_apart, lasts_ns }) = drift.inherited else { continue };
+            // A span is taken to begin at the tag's seam before it.
+            let later = own[index..]
+                .iter()
+                .tuple_windows()
+                .take_while(|(before, _)| before.0 < at_ns + lasts_ns);
+            let affected = later.map(|(before, span)| {
+                let share =
+                    (at_ns + lasts_ns - before.0) as f64 / span.0.abs_diff(before.0).max(1) as f64;
+                share.min(1.0) * span.2.packets_ns as f64
+            });
+            let error = rates_apart * affected.sum::<f64>() / all.max(1) as f64;
+            variance += error * error;
+        }
+    }
+    variance.sqrt()
 }
 
 /// Returns how far the engines disagree on the traffic of a figure, as a logarithm.
-fn spread(subject: Subject<'_>, drifts: &[&Drift]) -> f64 {
+fn spread(subject: Subject<'_>, drifts: &[DriftAt<'_>]) -> f64 {
     use Metric::*;
-    let sum = |part: fn(&Drift) -> u64| drifts.iter().map(|it| part(it) as f64).sum::<f64>();
+    let sum = |part: fn(&Drift) -> u64| drifts.iter().map(|it| part(it.2) as f64).sum::<f64>();
     let apart = sum(|it| it.apart_ns) / sum(|it| it.fluid_ns.min(it.packets_ns)).max(1.0);
     // One slow collective has mostly met another load, which a little drift can prevent.
     let [mean, least] = [BusBandwidth, BusBandwidthMin].map(|it| subject.sibling(it));
@@ -112,12 +144,12 @@ fn spread(subject: Subject<'_>, drifts: &[&Drift]) -> f64 {
 }
 
 /// Returns what the run itself leaves open of a figure.
-fn core(subject: Subject<'_>, drifts: &[&Drift]) -> [f64; 2] {
+fn core(subject: Subject<'_>, drifts: &[DriftAt<'_>]) -> [f64; 2] {
     let figure = subject.fluid;
     // Each span begins at the fluid model's time, so the time of a delivery lacks the lags of what that waited for.
     let waits = subject.metric == Metric::LastDelivery
         && !subject.loads().any(|it| it.kind == LoadKind::Reads && subject.tag.is_some());
-    let lags = || drifts.iter().filter(|_| waits).map(|it| it.lag_ns as f64);
+    let lags = || drifts.iter().filter(|_| waits).map(|it| it.2.lag_ns as f64);
     let [early, late] =
         [f64::min, f64::max].map(|side| lags().map(|it| side(it, 0.0)).sum::<f64>());
     subject.core(figure, [figure + early, figure + late], false)

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use fabric_model::Experiment;
-use fabric_model::ids::MessageId;
+use fabric_model::ids::{MessageId, TagId};
 use fabric_model::units::{Duration, Time};
 use fabric_model::workload::{Load, launch_of};
-use fabric_records::Drift;
+use fabric_records::{Drift, Inheritance};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -103,7 +103,22 @@ impl Comparison<'_> {
     /// Returns the units that the fluid model has worked on, in order.
     pub fn units(&self) -> Vec<Compared> {
         let all = self.fluid.units.iter().filter_map(|(&unit, &fluid)| self.compare(unit, fluid));
-        all.sorted_by_key(|it| it.unit).collect()
+        let (mut all, loads) =
+            (Vec::from_iter(all.sorted_by_key(|it| it.unit)), &self.experiment.fabric.loads);
+        // An iteration of `[[training]]` is timed from the start of its first rank, which may then wait for the others to end the
+        // iteration before. Packets are as far ahead or behind in that wait as they are in that iteration.
+        let mut moving = None::<(MessageId, Lag)>;
+        for it in all.iter_mut().filter(|it| it.unit.is_of_training(loads)) {
+            let load = it.unit.load(loads).expect("it is of training").first_id;
+            if it.uses_network() {
+                moving = Some((load, it.lag()));
+            } else if let Some((_, lag)) =
+                moving.filter(|own| own.0 == load && it.fluid.is_under_way)
+            {
+                it.ends[1] = lag.delayed(it.ends[0]);
+            }
+        }
+        all
     }
 
     fn compare(&self, unit: Unit, fluid: Work) -> Option<Compared> {
@@ -162,22 +177,33 @@ impl Compared {
     }
 }
 
-/// Returns the drift of each tag.
-pub(super) fn by_tag(units: &[Compared], tags: &[String]) -> BTreeMap<String, Drift> {
-    let tag_of =
-        |it: &&Compared| tags.get(it.fluid.tag.0 as usize).filter(|_| tags.len() <= MAX_TAGS);
-    let groups = units.iter().filter(|it| it.uses_network()).into_group_map_by(tag_of);
-    let of_tag = |units: Vec<&Compared>| {
-        let times = |it: &&Compared| [0, 1].map(|n| (it.ends[n] - it.starts[n]).as_nanos());
+/// Returns the drift of each tag, given how the rates differ that some have `inherited`.
+pub(super) fn by_tag(
+    units: &[Compared],
+    inherited: &[(TagId, Inheritance)],
+    Experiment { tags, fabric, .. }: &Experiment,
+) -> BTreeMap<String, Drift> {
+    let name = |tag: TagId| tags.get(tag.0 as usize).filter(|_| tags.len() <= MAX_TAGS);
+    let groups =
+        units.iter().filter(|it| it.uses_network()).into_group_map_by(|it| name(it.fluid.tag));
+    let of_tag = |(tag, units): (Option<&String>, Vec<&Compared>)| {
+        let times = |it: &&Compared| {
+            let has_skew = it.unit.is_of_training(&fabric.loads);
+            let starts = if has_skew { [it.fluid.began, it.packets.began] } else { it.starts };
+            [0, 1].map(|n| (it.ends[n] - starts[n]).as_nanos())
+        };
         let latest = units.iter().max_set_by_key(|it| it.ends[0]);
-        Drift {
+        let own = inherited.iter().filter(|it| name(it.0) == tag).map(|it| it.1);
+        let drift = Drift {
             fluid_ns: units.iter().map(times).map(|[fluid, _]| fluid).sum(),
             packets_ns: units.iter().map(times).map(|[_, packets]| packets).sum(),
             apart_ns: units.iter().map(times).map(|[a, b]| a.abs_diff(b)).sum(),
             lag_ns: latest.iter().map(|it| it.lag().0 / 1000).sum::<i64>() / latest.len() as i64,
-        }
+            inherited: own.max_by(|a, b| a.rates_apart.total_cmp(&b.rates_apart)),
+        };
+        (tag.cloned().unwrap_or_default(), drift)
     };
-    groups.into_iter().map(|(tag, it)| (tag.cloned().unwrap_or_default(), of_tag(it))).collect()
+    groups.into_iter().map(of_tag).collect()
 }
 
 /// Returns the latest iteration of each load of `[[training]]`, with the first id of that load and its lag.

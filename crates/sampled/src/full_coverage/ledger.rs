@@ -8,9 +8,10 @@ use fabric_model::tallied::CollectiveTally;
 use fabric_model::units::{Duration, Time};
 use fabric_model::workload::job::OpKind;
 use fabric_model::workload::{Launch, LoadKind, Message, launch_of};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
+use super::rates::Pairs;
 use super::units::{Unit, Units};
 
 /// An acknowledged message that is no slice, and so keeps its row.
@@ -72,6 +73,8 @@ pub(super) struct Ledger<'a> {
     pub operations: FxHashMap<[u32; 4], (OperationRecord, Time)>,
     /// Whether a message or an operation has failed, or a pause has outlasted its bound.
     pub has_failure: bool,
+    /// The senders and receivers whose packets have been dropped.
+    with_drops: FxHashSet<(NodeId, NodeId)>,
 }
 
 /// Adds `more` slices to some `totals`, whichever were posted first.
@@ -117,6 +120,7 @@ impl<'a> Ledger<'a> {
             carried,
             operations,
             has_failure: false,
+            with_drops: FxHashSet::default(),
         };
         for (unit, work) in ledger.progress(start, pending).units {
             ledger.inherited.insert(unit, work.bytes);
@@ -151,6 +155,7 @@ impl<'a> Ledger<'a> {
             }
             Event::SlicesEnded(ref slices) => self.add_slices(node, slices),
             Event::Tallied(ref tally) => tally.collectives.iter().for_each(|it| self.add_tally(it)),
+            Event::Dropped { src, dst, .. } => _ = self.with_drops.insert((src, dst)),
             Event::Held { id, since } => self.begin(id, since),
             Event::Cleared { first, .. } => self.begin(first, at),
             Event::BackedOff { id, .. } if !matches!(self.finder.of(id), Unit::Collective(_)) => {
@@ -243,6 +248,38 @@ impl<'a> Ledger<'a> {
         work.began = work.began.min(slices.began.max(from));
         work.bytes += bytes;
         work.delivered = work.delivered.max(delivered);
+    }
+
+    /// Returns the hosts between which it has seen traffic, or that have some in this `state` or these `pending` records.
+    pub fn pairs(&self, state: &HandOver, pending: &[Record]) -> Pairs {
+        let messages = self.messages.values().map(|it| (it.src, it.message));
+        let slices = self.carried.iter().filter_map(|(key, it)| Some((key.1, it.slices?.first)));
+        let pending = pending.iter().filter_map(|record| match &record.event {
+            Event::SlicesEnded(slices) => Some((record.node, slices.first)),
+            _ => None,
+        });
+        let under_way = state.hosts.iter().flat_map(|host| {
+            let all = host.qps.iter().flat_map(|qp| &qp.messages);
+            all.map(|it| (host.runner.host(), it.message.message))
+        });
+        let all = messages.chain(slices).chain(pending).chain(under_way).filter(|(src, it)| {
+            !it.id.is_clear_to_send() && !self.fabric.topology.share_domain(*src, it.dst)
+        });
+        let mut pairs = Pairs::new();
+        for (src, message) in all {
+            pairs.entry(message.tag).or_default().insert((src, message.dst));
+        }
+        pairs
+    }
+
+    /// Returns how far the oldest message has arrived on each QP in this `state` that may lack a dropped packet.
+    pub fn possible_losses(&self, state: &HandOver) -> FxHashSet<(NodeId, MessageId, u64)> {
+        let qps = state.hosts.iter().flat_map(|it| it.qps.iter().map(|qp| (it.runner.host(), qp)));
+        let oldest = qps
+            .filter(|(src, qp)| self.with_drops.contains(&(*src, qp.dst)))
+            .filter_map(|(src, qp)| Some((src, qp.messages.iter().find(|it| !it.is_delivered)?)));
+        let lacking = oldest.filter(|(_, it)| it.sent > it.arrived);
+        lacking.map(|(src, it)| (src, it.message.message.id, it.arrived.0)).collect()
     }
 
     /// Returns how far each unit has come, now that the engine is in this `state` and has these `pending` records.

@@ -3,10 +3,11 @@
 //! 1. The `pass` runs the fluid model only to find the state from which each span starts, where the `plan` says.
 //! 2. Each span is a `task` that any worker can do. It overlaps the one before it while it warms up, and goes on until it has
 //!    done all that the fluid model did before the next. A `ledger` of each engine shows that, for all the `units` of the load.
-//! 3. Its `output` has the records of that part of the load, its `counters`, and the `drift` between the engines.
+//! 3. Its `output` has the records of that part of the load, its `counters`, and the `drift` between the engines and their `rates`.
 //! 4. The pass has the outputs joined in order (`stitch`), and gives them to the recorder as one run's records.
 //!
-//! If the engines diverge in a span, no later one can be trusted. The run then has packets from start to end.
+//! If the engines diverge in a span, no later one can be trusted. The run then has packets from start to end, as
+//! has one whose verdict is unsure if that is affordable.
 
 mod counters;
 mod drift;
@@ -14,15 +15,17 @@ mod ledger;
 mod output;
 mod pass;
 mod plan;
+mod rates;
 mod stitch;
 mod task;
 mod units;
 
+use std::ops::ControlFlow;
 use std::time::Instant;
 
-use fabric_engine::{Attempts, Checkpoints, CoreShare, ModelRun, RunOutput};
+use fabric_engine::{CoreShare, ModelRun, RunOutput};
 use fabric_measure::Loads;
-use fabric_records::{Status, Summary};
+use fabric_records::{Run, Status, Summary};
 
 pub(crate) use plan::Bounds;
 pub(crate) use task::{Outcome, run_span};
@@ -39,20 +42,25 @@ pub(crate) fn run(
     cores: CoreShare,
     mut output: RunOutput,
 ) -> Result<Summary, Error> {
-    let Simulation { experiment, placement, control, checkpoints, observer, .. } = *simulation;
-    // A checkpoint of packets has a key of its own, which also tells a resumed run that its spans have diverged.
-    let key = &checkpoints.map(|it| format!("{} with packets", it.key)).unwrap_or_default();
-    let checkpoints = checkpoints.map(|it| Checkpoints { key, ..it });
-    let has_diverged = checkpoints.is_some_and(|it| it.has_any());
-    if !has_diverged && pass::has_several_spans(experiment, budget, &cores, control) {
-        if let Some(summary) = in_spans(simulation, budget, cores.clone(), &mut output)? {
-            output.writer.finish(&summary)?;
-            return Ok(summary);
+    let Simulation { experiment, control, .. } = *simulation;
+    if !simulation.has_begun_exact_run()
+        && pass::has_several_spans(experiment, budget, &cores, control)
+    {
+        match in_spans(simulation, budget, cores, &mut output)? {
+            Some(summary) => {
+                let stands = |run: Run| {
+                    let needs_packets = simulation.needs_exact_run(&run, budget)?;
+                    Ok::<_, Error>((!needs_packets).then_some(run.summary))
+                };
+                match output.writer.finish_with(summary, stands)? {
+                    ControlFlow::Break(summary) => return Ok(summary),
+                    ControlFlow::Continue(writer) => output.writer = writer,
+                }
+            }
+            None => output.writer.restart()?,
         }
-        output.writer.restart()?;
     }
-    cores.limit_to(fabric_engine::useful_threads(&experiment.fabric.topology));
-    Ok(Attempts { experiment, placement, checkpoints, control, observer }.run(output)?)
+    simulation.exact_run(output)
 }
 
 /// Fills the tables of `output` and returns the run's summary, unless the engines diverge.

@@ -14,7 +14,7 @@ use fabric_records::{SampledWindow, Sampling, Summary};
 use serde_bytes::Bytes;
 
 use super::output::Output;
-use super::plan::{Bounds, GRAIN, Plan};
+use super::plan::{Bounds, GRAIN, MAX_OVERLAPS_APART, Plan};
 use super::stitch::Stitcher;
 use super::task::Outcome;
 use crate::budget::Budget;
@@ -63,6 +63,12 @@ struct Cutter<'a> {
     plan: Plan,
     survey: Survey,
     stop_time: Time,
+    /// Since when some QP has been waiting for a timeout that outlasts an overlap, and whether one of those is too long for spans.
+    waiting: Option<(Time, bool)>,
+    /// Whether no QP can be waiting, because none was and none has lost a packet since.
+    is_clear: bool,
+    /// Whether such a wait has lasted too long.
+    has_stalled: bool,
 }
 
 pub(super) struct SpanPass<'scope, 'a> {
@@ -103,6 +109,9 @@ impl<'a> Cutter<'a> {
             plan: Plan::of(fabric, budget),
             survey,
             stop_time: fabric.settings.stop_time(),
+            waiting: None,
+            is_clear: false,
+            has_stalled: false,
         }
     }
 
@@ -119,7 +128,32 @@ impl<'a> Cutter<'a> {
         let now = fluid.now();
         survey.add_slot(Span { from: begins, until: now }, signals);
         let transmissions = survey.transmissions_in(Span { from, until: now });
-        plan.is_enough(now - from, transmissions) && !self.has_ended()
+        let is_enough = plan.is_enough(now - from, transmissions);
+        self.is_clear &= signals.lost_packets == signals.trimmed_packets;
+        let is_at_seam = self.may_hand_over(begins) && is_enough && !self.has_ended();
+        if is_at_seam {
+            // A run that resumes at this hand-over knows no more.
+            (self.waiting, self.is_clear) = (None, false);
+        }
+        is_at_seam
+    }
+
+    /// Notes the waits for timeouts, after a slot that `began` then.
+    ///
+    /// Packets that take over know nothing of such a wait, and only those that were there from its start can show whether it is
+    /// real. So a span goes on until the wait is over. If short waits follow each other without end, it cannot.
+    fn may_hand_over(&mut self, began: Time) -> bool {
+        let (now, overlap) = (self.fluid.now(), self.plan.overlap);
+        let longest = overlap * MAX_OVERLAPS_APART;
+        self.has_stalled |=
+            self.waiting.is_some_and(|(since, is_long)| is_long && began - since > longest);
+        let timeout = if self.is_clear { None } else { self.fluid.last_awaited_timeout() };
+        self.is_clear = timeout.is_none();
+        self.waiting = timeout.filter(|&it| it > now + overlap).map(|timeout| {
+            let (since, is_long) = self.waiting.unwrap_or((now, false));
+            (since, is_long || timeout > now + longest)
+        });
+        self.waiting.is_none_or(|(since, is_long)| !is_long && now - since > longest)
     }
 }
 
@@ -135,6 +169,9 @@ pub(super) fn has_several_spans(
     let (mut cutter, mut has_seam) = (Cutter::new(experiment, fluid, budget), false);
     while !cutter.has_ended() {
         has_seam |= cutter.advance(Time::ZERO, cores.cores(), &mut Vec::new());
+        if cutter.has_stalled {
+            return false;
+        }
         if (has_seam && cutter.stop_time == Time::NEVER)
             || control.should_stop.load(Ordering::Relaxed)
         {
@@ -186,11 +223,11 @@ impl<'scope, 'a> SpanPass<'scope, 'a> {
         if let Some(meter) = &mut self.exposure {
             meter.add(&records, Some(fluid), self.loads);
         }
-        if records.iter().any(|it| matches!(it.event, Event::Ended { ending: Ending::Failed, .. }))
-        {
+        let is_failure =
+            |it: &Record| matches!(it.event, Event::Ended { ending: Ending::Failed, .. });
+        if cutter.has_stalled || records.iter().any(is_failure) {
             self.stop = Some(Stop::Diverged);
-        }
-        if is_at_seam || cutter.has_ended() {
+        } else if is_at_seam || cutter.has_ended() {
             let next = is_at_seam.then(|| Start {
                 at: fluid.now(),
                 state: fluid.state().pack(threads).into(),

@@ -18,6 +18,9 @@ const MIN_WORK_OVER_FIXED: f64 = 10.0;
 /// By default a run has no more spans than this.
 const MAX_SPANS: f64 = 4096.0;
 
+/// The engines may be so many times a span's overlap apart, or wait so long for a timeout. That is five spans of the usual length.
+pub(super) const MAX_OVERLAPS_APART: u64 = 100;
+
 /// The fluid model can stop exactly at the multiples of this.
 pub(super) const GRAIN: Duration = Duration::from_micros(100);
 

@@ -1,31 +1,30 @@
 //! One span, as a pure function of the experiment and a state of the fluid model.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use fabric_check::check_records;
 use fabric_engine::{OpenWindow, RunControl, RunOutput, write_batches};
 use fabric_model::hand_over::HandOver;
-use fabric_model::ids::{MessageId, NodeId};
+use fabric_model::ids::{MessageId, NodeId, TagId};
 use fabric_model::record::{Event, Record};
 use fabric_model::units::Time;
 use fabric_model::{Experiment, Fabric};
-use fabric_records::{Records, Run, RunWriter, Seam, Summary};
+use fabric_records::{Inheritance, Records, Run, RunWriter, Seam, Summary};
 use itertools::Itertools;
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use super::counters::Counters;
 use super::drift::{self, Comparison, is_gathering};
 use super::ledger::{Ledger, Progress, Sent, Work};
 use super::output::{self, Output};
-use super::plan::{Bounds, GRAIN};
+use super::plan::{Bounds, GRAIN, MAX_OVERLAPS_APART};
+use super::rates::{HeldBack, Pairs, held_back};
 use super::units::Unit;
 use crate::Error;
 use crate::span::Span;
 use crate::task::Replay;
 use crate::window::{WindowResult, after_warm_up, broken_promises, kept, scratch_folder};
-
-/// Packets may take so many times a span's overlap to catch up with the fluid model. That is five spans of the usual length.
-const MAX_OVERLAPS_TO_CATCH_UP: u64 = 100;
 
 /// Each look at whether they have caught up comes this much later than the one before.
 const GROWTH_OF_STEPS: f64 = 1.25;
@@ -48,6 +47,9 @@ struct FluidSide {
     start: HandOver,
     /// How far it has come at the next hand-over, or at its end.
     progress: Progress,
+    /// The hosts between which it has had traffic by then, and the rates that it hands over for them.
+    pairs: Pairs,
+    held_back: BTreeMap<TagId, HeldBack>,
     /// What it ends between the seams.
     messages: Vec<Sent>,
     operations: Vec<[u32; 4]>,
@@ -118,19 +120,38 @@ impl FluidSide {
         let mut ledger = Ledger::new(fabric, &start, &replay.fluid.pending_records());
         let until = bounds.next.unwrap_or(Time::NEVER);
         replay.advance(until, |records| records.iter().for_each(|it| ledger.add(it)))?;
-        let state = replay.fluid.snapshot_of_busy_qps();
-        let progress = ledger.progress(&state, &replay.fluid.pending_records());
-        let silences =
-            state.hosts.iter().flat_map(|it| &it.qps).map(|it| it.idle_until - state.now);
-        let is_stalled = silences.max() > Some(bounds.overlap * MAX_OVERLAPS_TO_CATCH_UP);
+        let (snapshot, pending) =
+            (replay.fluid.snapshot_for_later(), replay.fluid.pending_records());
+        let state = &snapshot.awake;
+        let progress = ledger.progress(state, &pending);
+        let busy = state.hosts.iter().flat_map(|it| &it.qps).filter(|it| !it.messages.is_empty());
+        let is_stalled = busy.map(|it| it.idle_until - state.now).max()
+            > Some(bounds.overlap * MAX_OVERLAPS_APART);
+        let pairs = bounds.next.map(|_| ledger.pairs(state, &pending)).unwrap_or_default();
+        let used = FxHashSet::from_iter(pairs.values().flatten());
+        let state = replay.fluid.complete(snapshot, |src, dst| used.contains(&(src, dst)));
+        let held_back = held_back(&state, &pairs, fabric);
+        drop(state);
         replay
             .advance(bounds.next_seam(), |records| records.iter().for_each(|it| ledger.add(it)))?;
         let is_own = |time: Time| bounds.seam() <= time && time < bounds.next_seam();
         let messages = ledger.messages.into_values().filter(|it| is_own(it.acked));
         let operations = ledger.operations.into_iter().filter(|(_, it)| is_own(it.1));
         let operations = operations.map(|it| it.0).sorted_unstable().collect();
-        let side = Self { start, progress, messages: messages.collect(), operations };
+        let side =
+            Self { start, progress, pairs, held_back, messages: messages.collect(), operations };
         Ok((!is_stalled && !ledger.has_failure).then_some(side))
+    }
+
+    /// Returns how the rates that it hands over differ from those of the `packets` at that instant.
+    fn inherited_in_place_of(
+        &self,
+        packets: &HandOver,
+        fabric: &Fabric,
+    ) -> Vec<(TagId, Inheritance)> {
+        let of_packets = held_back(packets, &self.pairs, fabric);
+        let all = self.held_back.iter();
+        all.filter_map(|(tag, own)| Some((*tag, own.against(&of_packets[tag])?))).collect()
     }
 
     /// Returns the messages that had been delivered at the hand-over. Packets end those without a record.
@@ -185,19 +206,24 @@ impl Packets<'_> {
         Ok(window.run_until(until, |records| self.note(records, false))?)
     }
 
-    /// Goes on until the packets have done what the fluid model has. Returns `None` if they do not soon enough.
+    /// Goes on until the packets have done what the fluid model has, and have made up for the `losses` that they had at the
+    /// hand-over, of which the next span knows nothing. Returns `None` if they do not soon enough.
     fn catch_up(
         &mut self,
         window: &mut OpenWindow<'_>,
         fluid: &FluidSide,
+        losses: &FxHashSet<(NodeId, MessageId, u64)>,
     ) -> Result<Option<Progress>, Error> {
         let Bounds { next, overlap, .. } = self.bounds;
-        let latest = fluid.progress.now + overlap * MAX_OVERLAPS_TO_CATCH_UP;
+        let latest = fluid.progress.now + overlap * MAX_OVERLAPS_APART;
         let mut step = overlap;
         while !self.ledger.has_failure {
-            let progress = self.ledger.progress(&window.state(), &[]);
+            let state = window.state();
+            let progress = self.ledger.progress(&state, &[]);
+            let has_recovered = self.ledger.possible_losses(&state).is_disjoint(losses);
+            drop(state);
             let now = progress.now;
-            let may_end = next.is_some() || window.is_drained();
+            let may_end = (next.is_some() && has_recovered) || window.is_drained();
             if may_end && fluid.is_matched_by(&self.ledger, &progress, self.fabric) {
                 return Ok(Some(progress));
             }
@@ -225,13 +251,17 @@ impl Packets<'_> {
         self.run_until(&mut window, bounds.seam())?;
         let (before, sent_before, _) = totals(&window);
         self.run_until(&mut window, fluid.progress.now.next_multiple(GRAIN) - GRAIN)?;
-        let at_hand_over = self.ledger.progress(&window.state(), &[]);
+        let state = window.state();
+        let at_hand_over = self.ledger.progress(&state, &[]);
+        let losses = self.ledger.possible_losses(&state);
+        let inherited = fluid.inherited_in_place_of(&state, fabric);
+        drop(state);
         let mut at_seam = None;
         if bounds.next.is_some() {
             self.run_until(&mut window, bounds.next_seam())?;
             at_seam = Some(totals(&window));
         }
-        let Some(at_end) = self.catch_up(&mut window, fluid)? else { return Ok(None) };
+        let Some(at_end) = self.catch_up(&mut window, fluid, &losses)? else { return Ok(None) };
         let (after, sent, seam) = at_seam.unwrap_or_else(|| totals(&window));
         let end = window.finish(|records| self.note(records, true))?;
         if end.deadlocks + end.untested_cycles > 0 {
@@ -247,7 +277,7 @@ impl Packets<'_> {
                 output::timing(ledger.operations[key], &mut ledger, (from, &at_end), fabric);
             (*key, timing, unit)
         });
-        let drifts = drift::by_tag(&units, &experiment.tags);
+        let drifts = drift::by_tag(&units, &inherited, experiment);
         let mut output = Output {
             operations: operations.collect(),
             messages: messages.collect(),

@@ -17,6 +17,7 @@ use fabric_records::{Engine, Summary};
 use fabric_sampled::{Error, Sample, WindowExecutor, WindowTask};
 
 use crate::experiment;
+use crate::gaps::{interval, run_under};
 use crate::runs::{Means, Outcome, Worker, run};
 
 const FULL: [&str; 3] = ["engine=sampled", "coverage=100%", "span=3ms"];
@@ -274,4 +275,78 @@ fn a_run_whose_span_violates_an_invariant_has_no_results() {
     let outcome = run(&FULL, &Means { executor: Some(&Broken), ..Means::default() });
     assert_eq!(outcome.summary.reason.as_deref(), Some(Summary::INVARIANT_VIOLATED));
     assert_eq!((outcome.summary.messages.total, outcome.message_rows), (0, 0));
+}
+
+/// Returns the packet run of a scenario, and the one at full coverage.
+fn both_of(text: &str, sets: &[&str]) -> [Outcome; 2] {
+    [sets, &[sets, &FULL[..2]].concat()].map(|it| run_under("dcqcn", text, it))
+}
+
+/// Incasts cut some QPs of the ring in the first span, and DCQCN holds them back until the end of the run.
+fn ring_that_meets_incasts(seed: u64, sets: &[&str]) -> [Outcome; 2] {
+    let own = [&format!("seed={seed}"), "load_scale=8", "requirements.read_p99=any"];
+    both_of(include_str!("../../../../scenarios/starter.toml"), &[&own, sets].concat())
+}
+
+#[test]
+fn an_interval_allows_for_the_rates_that_spans_inherit() {
+    for seed in [1, 6, 9, 11, 12] {
+        let [packets, full] = ring_that_meets_incasts(seed, &[]);
+        let figure = packets.metrics.get(Metric::BusBandwidth).unwrap();
+        let [low, high] = interval(&full, Metric::BusBandwidth);
+        assert!(full.summary.seams().len() > 1 && high.is_finite());
+        assert!((low..=high).contains(&figure), "seed {seed}: {low} to {high} for {figure}");
+    }
+}
+
+#[test]
+fn a_run_whose_spans_leave_it_unsure_becomes_the_packet_run() {
+    for (limit, basis) in [("5.4GB/s", Engine::Packet), ("100MB/s", Engine::Sampled)] {
+        let limit = format!("requirements.bus_bandwidth=over {limit}");
+        let sets = [&limit, "requirements.overflow=any", "max_exact_work=20e9"];
+        let [packets, full] = ring_that_meets_incasts(9, &sets);
+        assert_eq!(full.summary.basis(), basis);
+        assert_eq!(full.summary.digest == packets.summary.digest, basis == Engine::Packet);
+    }
+}
+
+/// The gathers overflow their root's queue in the fluid model alone. On this seed, one of them then waits for a timeout.
+const GATHERS: &str = "seed = 2
+    topology = { kind = 'star', hosts = 24, rate = '100Gbps' }
+    training = [{ ranks = '0-7', collective = 'gather', bytes = '8MiB', iterations = 30, compute = '2ms' }]
+    switch.queue_limit = '3.5MB'
+    priorities.lossless = []
+    span = '20ms'";
+
+#[test]
+fn a_long_timeout_that_only_the_fluid_model_has_makes_the_run_exact() {
+    assert!(run_under("dcqcn", GATHERS, &["engine=fluid"]).summary.simulated_time_ns > 4e9 as u64);
+    let [packets, full] = both_of(GATHERS, &[]).map(|it| it.summary);
+    assert_eq!((full.basis(), full.digest), (Engine::Packet, packets.digest));
+}
+
+#[test]
+fn ranks_do_not_wait_for_a_short_timeout_that_only_the_fluid_model_has() {
+    let [packets, full] = both_of(GATHERS, &["nccl.rto=60ms"]);
+    let lags = full.summary.seams().iter().flat_map(|it| it.drifts.values()).map(|it| it.lag_ns);
+    assert!(lags.min() < Some(-50_000_000), "{:?}", full.summary.seams());
+    // One wait of that length would add 2 ms to the mean of the 30 collectives.
+    let [exact, figure] = [packets, full].map(|it| it.metrics.get(Metric::CollectiveTime).unwrap());
+    assert!((figure - exact).abs() < 0.5e6, "{figure} for {exact}");
+}
+
+#[test]
+fn a_timeout_that_both_engines_have_is_not_cut_by_a_hand_over() {
+    let text = "topology = { kind = 'star', hosts = 24, rate = '100Gbps' }
+        reads = [{ servers = '8-13', clients = '0', bytes = '200KiB', start = '5ms' }]
+        background = [{ hosts = '20-23', load = 0.05, duration = '60ms', bytes = '64kB' }]
+        switch.queue_limit = '500kB'
+        priorities.lossless = []
+        nic.rto = '8ms'
+        span = '6ms'";
+    let [packets, full] = both_of(text, &[]);
+    assert!(full.summary.seams().len() > 4 && packets.metrics.get(Metric::ReadMax) > Some(8e6));
+    for metric in [Metric::ReadMax, Metric::Drops] {
+        assert_eq!(full.metrics.get(metric), packets.metrics.get(metric), "{metric}");
+    }
 }

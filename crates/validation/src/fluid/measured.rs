@@ -27,7 +27,8 @@ impl Variant {
 
     /// A run with full coverage, whose spans have the default length or so many nanoseconds.
     pub fn full_coverage(span_ns: Option<u64>) -> Self {
-        let mut sets = vec!["engine=sampled".to_owned(), "coverage=100%".to_owned()];
+        let mut sets =
+            ["engine=sampled", "coverage=100%", "max_exact_work=0"].map(str::to_owned).to_vec();
         sets.extend(span_ns.map(|it| format!("span={it}ns")));
         Self { name: "full-coverage".to_owned(), sets, simulate: ScratchRun::new }
     }

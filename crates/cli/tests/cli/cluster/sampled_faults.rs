@@ -14,6 +14,7 @@ use crate::namespace::Namespace;
 const SCENARIO: &str = r#"schemes = ["dcqcn"]
 engine = "sampled"
 coverage = "100%"
+max_exact_work = 0
 topology = { kind = "clos", hosts_per_leaf = 8, leaves = 4, spines = 4 }
 background = [{ hosts = "all", bytes = "1MiB", load = 0.5, duration = "250ms" }]
 requirements = { overflow = "none", paused_share = "under 50%" }
