@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::board::PLACES;
 use crate::clock::{NEVER, Picos};
 use crate::context::Context;
-use crate::joins::Joins;
+use crate::joins::{JoinId, Joins};
 use crate::routing::Hops;
 
 /// The end of a QP's oldest message, of which its sender learns at a known time.
@@ -20,6 +20,8 @@ pub(crate) struct Completion {
     pub at: Picos,
     /// The slot of the QP.
     pub qp: u32,
+    /// The joined unit of which the message is a piece. It serves only to prefetch that.
+    pub join: Option<JoinId>,
     pub is_acked: bool,
 }
 
@@ -81,6 +83,7 @@ impl Completions {
     pub fn prefetch(&self) {
         if let Some(first) = self.timed.front() {
             prefetch(first);
+            prefetch(&*self.joins);
         }
     }
 

@@ -6,9 +6,10 @@ use fabric_model::record::{Event, Record};
 use fabric_model::workload::ReadyMessage;
 use serde::{Deserialize, Serialize};
 
+use crate::batches::{Changes, Offers};
 use crate::board::{Board, LinkId, QueueCell};
 use crate::clock::{Picos, Step, time};
-use crate::meter::Meter;
+use crate::joins::JoinId;
 use crate::network::Network;
 use crate::signals::Signals;
 
@@ -56,6 +57,10 @@ pub(crate) struct Context<'a> {
     pub loss_records: Vec<(NodeId, Record)>,
     pub posts: Vec<Post>,
     pub deliveries: Vec<Delivery>,
+    /// The deliveries of pieces of joined units, each with its unit and the slot of its QP.
+    pub pieces: Vec<(JoinId, u32, Delivery)>,
+    pub offers: Offers,
+    pub changes: Changes<'a>,
     /// The links that this thread has to serve from now on.
     pub listed: Vec<LinkId>,
     pub signals: Signals,
@@ -76,6 +81,9 @@ impl<'a> Context<'a> {
             loss_records: Vec::new(),
             posts: Vec::new(),
             deliveries: Vec::new(),
+            pieces: Vec::new(),
+            offers: Offers::default(),
+            changes: Changes::default(),
             listed: Vec::new(),
             signals: Signals::default(),
             link_bytes: 0,
@@ -93,17 +101,6 @@ impl<'a> Context<'a> {
         if self.board.is_listed.change_to(link, true) {
             self.listed.push(link);
         }
-    }
-
-    /// Lets `add` count bytes in the meters of a link, and returns whether the link has more than it can send.
-    /// Each QP rounds its bytes, so a few too many do not count.
-    #[inline]
-    pub fn load(&self, link: LinkId, class: u8, add: impl Fn(&Meter) -> u64) -> bool {
-        if class > 0 {
-            add(&self.board.queue(link, class).load);
-        }
-        let cell = self.board.link(link);
-        add(&cell.load) > cell.capacity + cell.capacity / 1024
     }
 
     /// Returns how many bytes a timed XON lets the `queue` of a `link` send in this step, which is infinite without one.

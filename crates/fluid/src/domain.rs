@@ -8,6 +8,7 @@ use fabric_model::topology::Topology;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::arbiter::Sender;
 use crate::clock::{NEVER, Picos, SLOT};
 use crate::context::{Context, Delivery};
 use crate::host::Host;
@@ -142,6 +143,12 @@ impl Domain {
     #[inline]
     pub fn senders(&self, until: Picos) -> impl Iterator<Item = usize> {
         self.wakes.iter().enumerate().filter(move |it| *it.1 < until).map(|it| it.0)
+    }
+
+    /// Lets the NIC of the host at this `index` send. `senders` is scratch space.
+    #[inline]
+    pub fn send(&mut self, index: usize, senders: &mut Vec<Sender>, cx: &mut Context<'_>) {
+        self.hosts[index].nic.send(self.events[index], senders, cx);
     }
 
     /// Ends the step of the host at this `index`.

@@ -75,7 +75,11 @@ impl Host {
         if stage == 3 {
             self.runner.prefetch_tables();
         }
-        for qp in self.nic.completions.before(until).map(|it| &self.nic.qps[it.qp as usize]) {
+        for completion in self.nic.completions.before(until) {
+            if let Some(id) = completion.join {
+                self.nic.completions.joins.prefetch(id, stage == 3);
+            }
+            let qp = &self.nic.qps[completion.qp as usize];
             if stage == 2 {
                 prefetch(&qp.sent);
                 prefetch(&qp.posted);

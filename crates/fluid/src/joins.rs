@@ -1,6 +1,7 @@
 //! The joined units that a NIC has under way. Each is sent as one *piece* on every QP of its [spread](crate::spread), and
 //! is delivered and acknowledged with the last of them.
 
+use fabric_model::prefetch;
 use fabric_model::workload::ReadyMessage;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -76,6 +77,17 @@ impl Joins {
     pub fn iter(&self) -> impl Iterator<Item = (JoinId, &Join)> {
         let ids = (1..).filter_map(JoinId::new);
         ids.zip(&self.all).filter_map(|(id, join)| Some((id, join.as_ref()?)))
+    }
+
+    /// Starts loading a unit, or its pieces if it `is_loaded`.
+    #[inline]
+    pub fn prefetch(&self, id: JoinId, is_loaded: bool) {
+        let place = &self.all[id.get() as usize - 1];
+        if !is_loaded {
+            prefetch(place);
+        } else if let Some(join) = place.as_ref().filter(|it| it.pieces.spilled()) {
+            prefetch(&join.pieces[..]);
+        }
     }
 
     fn place(&mut self, id: JoinId) -> &mut Option<Join> {

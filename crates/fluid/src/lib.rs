@@ -24,6 +24,7 @@
 //! has its own random stream, so a run gives one result on any number of threads.
 
 mod arbiter;
+mod batches;
 mod board;
 mod bursts;
 mod classes;

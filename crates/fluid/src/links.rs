@@ -19,9 +19,11 @@ use crate::groups;
 
 /// One direction of a cable, or of all the cables between two [groups]. A slow receiver takes its data in
 /// over a further link, which has no port.
+///
+/// What decides a pause lies in its first cache line.
 #[derive(Debug, Clone, Default)]
+#[repr(C, align(64))]
 pub(crate) struct Link {
-    pub ports: SmallVec<[(NodeId, PortId); 2]>,
     /// How many of the ports work. Thresholds apply to a port's share of a queue.
     pub width: f64,
     /// The bytes that the link sends in a step.
@@ -47,6 +49,7 @@ pub(crate) struct Link {
     pub ecn: Option<PortEcn>,
     /// The depth at which a port trims lossy data.
     pub trims_at: f64,
+    pub ports: SmallVec<[(NodeId, PortId); 2]>,
 }
 
 /// The shared pools of all the slices of a group's switches.

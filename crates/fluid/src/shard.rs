@@ -5,6 +5,7 @@ use std::sync::{Mutex, MutexGuard};
 use fabric_forkjoin::MAX_TASKS_PER_THREAD;
 use fabric_model::ids::NodeId;
 use fabric_model::packet::HostEvent;
+use fabric_model::prefetch;
 
 use crate::arbiter::Sender;
 use crate::clock::{NEVER, Picos, SLOT, Step, picos};
@@ -175,12 +176,12 @@ impl<'a> Shard<'a> {
                     }
                 }
                 if let Some(&(domain, host)) = behind(STAGES) {
-                    let host = &mut self.domains[domain].hosts[host];
-                    host.nic.send(host.next_event(), &mut self.senders, cx);
+                    self.domains[domain].send(host, &mut self.senders, cx);
                 }
                 sent += 1;
             }
         }
+        cx.offers.make(cx.board, &cx.step, &mut cx.listed);
         self.links.extend(cx.listed.iter().map(|&link| BusyLink::new(link, cx)));
         cx.listed.clear();
         state.next_event.set(NEVER);
@@ -208,6 +209,8 @@ impl<'a> Shard<'a> {
             }
             self.domains[domain].settle(host, &mut self.cx);
         }
+        self.cx.changes.make();
+        self.deliver_pieces();
         for &index in &self.due {
             self.next_events[index] = self.domains[index].next_event();
         }
@@ -220,6 +223,27 @@ impl<'a> Shard<'a> {
             }
         }
         self.end_step();
+    }
+
+    /// Turns the deliveries of this step's pieces into those of the joined units that they complete.
+    fn deliver_pieces(&mut self) {
+        let (team, mut pieces) = (self.team, self.cx.pieces.drain(..));
+        while let Some((id, slot, delivery)) = pieces.next() {
+            if self.is_large {
+                look_ahead(pieces.as_slice(), 3, |(id, _, later), stage| {
+                    let (_, domain, host) = team.find(later.src);
+                    let joins = &self.domains[domain].hosts[host as usize].nic.completions.joins;
+                    match stage {
+                        0 => prefetch(joins),
+                        1 => prefetch(&**joins),
+                        _ => joins.prefetch(*id, stage == 3),
+                    }
+                });
+            }
+            let (_, domain, host) = team.find(delivery.src);
+            let joins = &mut self.domains[domain].hosts[host as usize].nic.completions.joins;
+            self.cx.deliveries.extend(joins.deliver(id, slot, delivery));
+        }
     }
 
     /// Posts the shard's mail, and says when it next has something to do.

@@ -31,6 +31,8 @@ pub(crate) struct Nic {
     pub completions: Completions,
     /// When the first QP of any lane has something to do.
     pub wakes_at: Picos,
+    /// Whether the last message that was posted belongs to no collective.
+    has_timed_messages: bool,
     /// The QPs, by [`Qp::slot`].
     pub qps: Vec<Qp>,
     /// The QPs that have bytes to send or on their way, by link and class.
@@ -39,8 +41,6 @@ pub(crate) struct Nic {
     pools: FxHashMap<u64, Pool>,
     clear_to_sends: ClearToSends,
     pub host: NodeId,
-    /// Whether the last message that was posted belongs to no collective.
-    has_timed_messages: bool,
     /// The [lag](crate::qp::lag) of the last message that was posted.
     lag: u32,
     /// How many QPs have ever been opened.
@@ -134,6 +134,7 @@ impl Nic {
     #[inline]
     pub fn prefetch_for_settling(&self, stage: usize, cx: &Context<'_>) {
         if stage == 0 {
+            prefetch(&self.completions);
             prefetch(&self.qps);
             return prefetch(&self.lanes);
         }

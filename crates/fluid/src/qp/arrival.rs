@@ -231,12 +231,11 @@ impl Qp {
                 ready: message.ready.clone(),
             };
             match message.join {
-                Some(id) => {
-                    cx.deliveries.extend(completions.joins.deliver(id, self.slot, delivery))
-                }
+                Some(id) => cx.pieces.push((id, self.slot, delivery)),
                 None => cx.deliveries.push(delivery),
             }
-            let completion = Completion { at: self.last_ack, qp: self.slot, is_acked: true };
+            let completion =
+                Completion { at: self.last_ack, qp: self.slot, join: message.join, is_acked: true };
             match paused_class {
                 Some(class) => {
                     completions.add_behind_queues(completion, &self.route.acks, class, cx)

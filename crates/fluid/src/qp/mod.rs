@@ -342,7 +342,12 @@ impl Qp {
             if oldest.posted_at + patience > cx.step.until {
                 return Some(oldest.posted_at + patience);
             }
-            completions.add(Completion { at: self.last_ack, qp: self.slot, is_acked: false });
+            completions.add(Completion {
+                at: self.last_ack,
+                qp: self.slot,
+                join: oldest.join,
+                is_acked: false,
+            });
             (self.sent, self.arrived) = (oldest.end, oldest.end);
             self.arriving += 1;
             self.sending = self.arriving;

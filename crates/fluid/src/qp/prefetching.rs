@@ -44,10 +44,25 @@ impl Qp {
             prefetch(message);
         }
         self.transit.prefetch();
-        for &link in &self.route.data {
-            prefetch(&cx.board.link(link).capacity);
+        if cx.net.fabric.needs.telemetry {
+            self.route.data.iter().for_each(|&link| prefetch(&cx.board.link(link).capacity));
+        }
+        if self.meets_congestion {
+            self.prefetch_queues(cx);
         }
         self.control.prefetch_first_feedback();
+    }
+
+    /// Starts loading the congested queues of the route, and what decides whether they pause the links before them.
+    #[inline]
+    fn prefetch_queues(&self, cx: &Context<'_>) {
+        for &[before, link] in self.route.data.array_windows() {
+            if let Some(queue) = cx.board.congested(link, self.class) {
+                prefetch(&queue.head);
+                prefetch(&cx.board.queue(before, self.class).charged);
+                prefetch(&cx.net.link(before).xoff);
+            }
+        }
     }
 
     /// Starts loading what the QP's fields point to, before its bytes arrive.

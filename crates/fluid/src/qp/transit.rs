@@ -10,8 +10,10 @@ use fabric_model::random::{Random, mix};
 use serde::{Deserialize, Serialize};
 
 use super::backlog::Backlog;
-use crate::board::{LinkId, PLACES, Position, QueueCell};
+use crate::board::{Board, LinkId, PLACES, Position, QueueCell};
 use crate::context::Context;
+use crate::network::Network;
+use crate::shared::Count;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Transit {
@@ -114,15 +116,15 @@ impl Transit {
         self.is_uneven = self.held > 0 || (sent > 0 && route[1..].iter().any(holds_back));
         self.may_pause = false;
         if sent > 0 {
-            cx.load(route[0], class, |it| it.add(&cx.step, sent));
+            cx.offers.add((0, route[0]), class, None, sent);
         }
         if self.is_uneven {
             return self.offer_unevenly(route, class, sent, cx);
         }
-        for &link in &route[1..] {
-            if sent > 0 && cx.load(link, class, |it| it.add(&cx.step, sent)) {
-                cx.list(link);
-            }
+        if sent > 0 {
+            (1..)
+                .zip(&route[1..])
+                .for_each(|(at, &link)| cx.offers.add((at, link), class, None, sent));
         }
     }
 
@@ -138,9 +140,7 @@ impl Transit {
         self.is_for_round = true;
         let bytes = sent / cx.step.left_of(round);
         for (hop, &link) in route.iter().enumerate() {
-            if cx.load(link, class, |it| it.add_for_round(&cx.step, round, bytes)) && hop > 0 {
-                cx.list(link);
-            }
+            cx.offers.add((hop, link), class, Some(round as u8), bytes);
         }
     }
 
@@ -154,10 +154,11 @@ impl Transit {
         self.hops.resize_with(route.len() - 1, Backlog::default);
         let is_lossless = cx.net.classes[usize::from(class)].is_lossless;
         self.is_near_xoff = false;
-        for (hop, &[before, link]) in self.hops.iter_mut().zip(route.array_windows()) {
+        let links = (1..).zip(route.array_windows());
+        for (hop, (position, &[before, link])) in self.hops.iter_mut().zip(links) {
             hop.offered = bytes;
-            if bytes > 0 && cx.load(link, class, |it| it.add(&cx.step, bytes)) {
-                cx.list(link);
+            if bytes > 0 {
+                cx.offers.add((position, link), class, None, bytes);
             }
             let Some(queue) = cx.board.congested(link, class) else {
                 bytes += hop.held;
@@ -184,7 +185,7 @@ impl Transit {
         class: u8,
         passage: &mut Passage,
         random: &mut Random,
-        cx: &Context<'_>,
+        cx: &mut Context<'_>,
     ) {
         let mut is_clear = self.held == 0;
         for queue in route[1..].iter().filter_map(|&link| cx.board.congested(link, class)) {
@@ -205,7 +206,7 @@ impl Transit {
         class: u8,
         passage: &mut Passage,
         random: &mut Random,
-        cx: &Context<'_>,
+        cx: &mut Context<'_>,
     ) {
         self.hops.resize_with(route.len() - 1, Backlog::default);
         if self.salt == 0 {
@@ -250,7 +251,7 @@ impl Transit {
                     staying -= lost;
                 }
                 if staying > 0 {
-                    queue.joined.add(staying);
+                    cx.changes.add(&queue.joined, staying);
                     hop.join(cx.step.number, place, staying, earlier_marking);
                     self.may_pause |= queue.may_pause.get()
                         && (self.is_near_xoff || !self.is_uneven || queue.room.get() != u64::MAX);
@@ -260,7 +261,8 @@ impl Transit {
             }
             if hop.held != held {
                 self.held = self.held + hop.held - held;
-                account(&route[index..], class, held, hop.held, cx);
+                let add = |count, amount| cx.changes.add(count, amount);
+                account(&route[index..], class, [held, hop.held], cx.net, cx.board, add);
             }
         }
     }
@@ -316,9 +318,9 @@ impl Transit {
     ) -> u64 {
         let held = std::mem::take(&mut self.held);
         for (index, hop) in std::mem::take(&mut self.hops).into_iter().enumerate() {
-            account(&old[index..], class, hop.held, 0, cx);
+            account(&old[index..], class, [hop.held, 0], cx.net, cx.board, Count::add);
             if let Some(index) = new.iter().skip(1).position(|&it| it == old[index + 1]) {
-                account(&new[index..], class, 0, hop.held, cx);
+                account(&new[index..], class, [0, hop.held], cx.net, cx.board, Count::add);
                 self.held += hop.held;
                 self.hops.resize_with(new.len() - 1, Backlog::default);
                 self.hops[index] = hop;
@@ -330,18 +332,31 @@ impl Transit {
     /// Takes all the QP's bytes out of the queues, and returns how many those were.
     pub fn clear(&mut self, route: &[LinkId], class: u8, cx: &Context<'_>) -> u64 {
         for (index, hop) in self.hops.iter().enumerate().filter(|(_, hop)| hop.held > 0) {
-            account(&route[index..], class, hop.held, 0, cx);
+            account(&route[index..], class, [hop.held, 0], cx.net, cx.board, Count::add);
         }
         std::mem::take(self).held
     }
 }
 
-/// Tells the board that a QP holds `new` bytes in place of `old` between the first two of these `links`.
-fn account(links: &[LinkId], class: u8, old: u64, new: u64, cx: &Context<'_>) {
-    if cx.net.classes[usize::from(class)].is_lossless {
-        cx.board.queue(links[0], class).charged.change(old, new);
+/// Has `add` tell the `board` that a QP holds `new` bytes in place of `old` between the first two of these `links`.
+#[inline]
+fn account<'a>(
+    links: &[LinkId],
+    class: u8,
+    [old, new]: [u64; 2],
+    net: &Network<'_>,
+    board: &'a Board,
+    mut add: impl FnMut(&'a Count, u64),
+) {
+    if net.classes[usize::from(class)].is_lossless && old != new {
+        add(&board.queue(links[0], class).charged, new.wrapping_sub(old));
     }
-    cx.board.queue(links[1], class).holders.change((old > 0).into(), (new > 0).into());
+    if (old > 0) != (new > 0) {
+        add(
+            &board.queue(links[1], class).holders,
+            u64::from(new > 0).wrapping_sub((old > 0).into()),
+        );
+    }
 }
 
 #[inline]
