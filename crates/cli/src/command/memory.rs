@@ -11,8 +11,9 @@ use std::time::Duration;
 pub const MALLOC_CONF: &CStr = c"thp:always,narenas:8";
 const ARENAS: usize = 8;
 
-/// For how many milliseconds a run keeps memory that it has freed.
-const KEEPING_MILLIS: isize = 900_000;
+/// For how many milliseconds a run keeps small pieces of memory that it has freed. jemalloc gives them back bit by bit
+/// throughout that time, so it must be far longer than any run. If it were endless, large pieces would be kept too.
+const KEEPING_MILLIS: isize = 2_000_000_000;
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Gives the command's allocator to the program in which it is expanded. The library's other users
