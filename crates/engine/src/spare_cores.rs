@@ -292,6 +292,14 @@ impl CoreShare {
         }
     }
 
+    /// Returns about what [`Self::set_progress`] last said of that work.
+    pub fn progress(&self) -> f64 {
+        match self.0.counts.steps_of_progress.load(Relaxed) {
+            u64::MAX => 0.0,
+            steps => steps as f64 * PROGRESS_STEP,
+        }
+    }
+
     /// Says that other work, of so many `seconds` on one core, has to wait for the end of this.
     pub fn set_work_behind(&self, seconds: f64) {
         drop(self.change(|demand| demand.behind = seconds));

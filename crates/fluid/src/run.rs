@@ -170,7 +170,7 @@ impl<'a> Fluid<'a> {
         self.state.sent_bytes += signals.bytes.0;
         signals.transmissions =
             self.state.link_bytes / self.net.packet - link_bytes / self.net.packet;
-        signals.pauses += self.state.busy_links.iter().map(BusyLink::pauses).sum::<u64>();
+        signals.pauses += self.paused_queues();
         signals
     }
 
@@ -263,6 +263,11 @@ impl<'a> Fluid<'a> {
             ..ProgressCounters::default()
         };
         hosts.map(of_host).sum::<ProgressCounters>() + of_network
+    }
+
+    /// Returns how many queues are paused now.
+    pub fn paused_queues(&self) -> u64 {
+        self.state.busy_links.iter().map(BusyLink::pauses).sum()
     }
 
     /// Returns the conditions that the run has met so far.

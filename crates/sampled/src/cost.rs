@@ -39,12 +39,7 @@ impl Cost {
     /// Estimates the cost of `experiment`, whose `census` goes up to its stop.
     pub fn of(experiment: &Experiment, census: &Census) -> Self {
         let (engine, of_packets) = match Budget::of(experiment) {
-            Some(budget) => {
-                let on_top =
-                    if budget.can_look_back { 0.0 } else { BUDGETS_ON_TOP * budget.default };
-                let transmissions = (budget.asked + on_top).min(1.0) * budget.transmissions;
-                (Engine::Sampled, seconds_of_window(budget.work_of_window(transmissions)))
-            }
+            Some(budget) => (Engine::Sampled, seconds_of_windows(budget)),
             None if experiment.fabric.settings.engine == Engine::Fluid => (Engine::Fluid, 0.0),
             None => {
                 let of_packets = seconds_with_packets(experiment, census);
@@ -67,6 +62,13 @@ impl Cost {
 /// Returns the seconds that one core takes for a window of so much [work](Budget::work_of_window).
 pub(crate) fn seconds_of_window(work: f64) -> f64 {
     work * SECONDS_PER_WINDOW_WORK
+}
+
+/// Returns the seconds that one core takes for all the windows of a run, without a second round.
+pub(crate) fn seconds_of_windows(budget: Budget) -> f64 {
+    let on_top = if budget.can_look_back { 0.0 } else { BUDGETS_ON_TOP * budget.default };
+    let transmissions = (budget.asked + on_top).min(1.0) * budget.transmissions;
+    seconds_of_window(budget.work_of_window(transmissions))
 }
 
 pub(crate) fn seconds_with_packets(experiment: &Experiment, census: &Census) -> f64 {

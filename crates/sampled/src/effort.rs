@@ -1,4 +1,4 @@
-//! How much of a fluid or a sampled run's time is behind it. Journals 1241 and 1343 have the traces.
+//! How much of a fluid pass's time is behind it. Journals 1241, 1343 and 1521 have the traces.
 //!
 //! Effort is counted in what the fluid model takes for one transmission of a data packet. No result depends on it.
 
@@ -7,9 +7,7 @@ use fabric_model::record::{Ending, Event, Record};
 use fabric_model::units::Duration;
 use fabric_model::workload::{LoadKind, Operation, Plan};
 use fabric_model::{Census, Experiment, ProgressCounters};
-
-use crate::budget::Budget;
-use crate::cost::seconds_of_window;
+use serde::{Deserialize, Serialize};
 
 /// The model steps every QP that has data, and a rank of an all-to-all has data for all its peers at once. So each
 /// packet of an all-to-all takes this much more for each peer.
@@ -39,11 +37,11 @@ const EFFORT_OF_WORK: f64 = 0.1;
 /// The pass gains from a second core at four times this many QPs, and from more by the square root.
 const QUEUE_PAIRS_FOR_ONE_CORE: f64 = 2500.0;
 
-/// The windows for unsure requirements take this share of all on average, since many runs have no such second round.
-const SHARE_OF_SECOND_ROUND: f64 = 0.15;
+/// Each paused queue takes as much in each step as so many links of routes, with the QPs that wait for it.
+const LINK_STEPS_OF_PAUSE: f64 = 3.0;
 
-/// A run that cannot look back has its windows during the pass. By default, the last ones take this share of its time after that.
-const SHARE_OF_LAST_WINDOWS: f64 = 0.05;
+/// The loads that follow a schedule count as over at this share of their payload, since some of that is random.
+const SHARE_WHEN_OVER: f64 = 0.95;
 
 /// The effort of a fluid pass.
 pub(crate) struct PassEffort {
@@ -56,14 +54,28 @@ pub(crate) struct PassEffort {
     most_of_peers: f64,
     /// What each byte of payload takes besides its transmissions, by the id of its tag.
     per_byte: Vec<f64>,
-    /// The sum of those over the payload that has been acknowledged. A checkpoint has it.
-    pub of_collectives: f64,
+    /// The payload of the loads that follow a schedule, which are all but collectives.
+    scheduled_payload: f64,
+    /// What a paused queue takes in a picosecond.
+    per_paused_pico: f64,
+    pub spent: Spent,
     /// What [`ProgressCounters::work`] will come to.
     work: f64,
     per_byte_of_work: f64,
     useful_cores: f64,
     /// What one core takes for the whole pass.
     seconds: f64,
+}
+
+/// What a pass has done so far. A checkpoint has it.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Spent {
+    /// The sum of [`PassEffort::per_byte`] over the payload that has been acknowledged.
+    on_collectives: f64,
+    /// The other payload that has been acknowledged.
+    scheduled_payload: f64,
+    /// The effort of paused queues while loads follow a schedule, and after that.
+    on_pauses: [f64; 2],
 }
 
 impl PassEffort {
@@ -109,7 +121,10 @@ impl PassEffort {
             most_of_peers: most_peers as f64 * EFFORT_OF_PEER / links.max(1.0),
             total,
             per_byte: by_tag.iter().map(|&(effort, payload)| effort / payload.max(1.0)).collect(),
-            of_collectives: 0.0,
+            scheduled_payload: experiment.expected_payload()
+                - by_tag.iter().map(|it| it.1).sum::<f64>(),
+            per_paused_pico: LINK_STEPS_OF_PAUSE * of_link_step / resolution.step as f64,
+            spent: Spent::default(),
             work: census.work.max(1.0),
             per_byte_of_work,
             useful_cores: (census.queue_pairs / QUEUE_PAIRS_FOR_ONE_CORE).sqrt().max(1.0),
@@ -121,6 +136,11 @@ impl PassEffort {
         self.seconds
     }
 
+    /// Returns from about how many cores the pass gains.
+    pub fn useful_cores(&self) -> usize {
+        self.useful_cores as usize
+    }
+
     pub fn add_records(&mut self, records: &[Record]) {
         for record in records {
             let message = match &record.event {
@@ -128,33 +148,44 @@ impl PassEffort {
                 Event::SlicesEnded(slices) => &slices.first,
                 _ => continue,
             };
-            self.of_collectives += message.bytes.as_f64() * self.per_byte[message.tag.0 as usize];
+            match self.per_byte[message.tag.0 as usize] {
+                0.0 => self.spent.scheduled_payload += message.bytes.as_f64(),
+                effort => self.spent.on_collectives += message.bytes.as_f64() * effort,
+            }
         }
     }
 
+    /// Counts so many paused `queues` for this `time`.
+    pub fn add_pauses(&mut self, queues: u64, time: Duration) {
+        let is_over = self.share_of_schedules() >= 1.0;
+        self.spent.on_pauses[usize::from(is_over)] +=
+            queues as f64 * time.as_picos() as f64 * self.per_paused_pico;
+    }
+
+    fn share_of_schedules(&self) -> f64 {
+        let all = SHARE_WHEN_OVER * self.scheduled_payload;
+        if all >= 1.0 { (self.spent.scheduled_payload / all).min(1.0) } else { 1.0 }
+    }
+
     /// Returns the share of the pass that is done when the model has made this `progress`.
+    ///
+    /// Pauses take time and move nothing, and no census foresees them. Mostly they come from the incasts of loads that follow
+    /// a schedule, and end with those. Any others are taken to go on as they have.
     pub fn share_done(&self, progress: ProgressCounters) -> f64 {
+        let (of_load, [early, late]) = (self.share_of_load(progress), self.spent.on_pauses);
+        let whole = |spent: f64, share: f64| spent / share.max(f64::MIN_POSITIVE);
+        let on_pauses = whole(early, self.share_of_schedules().max(of_load)) + whole(late, of_load);
+        (self.total * of_load + early + late) / (self.total + on_pauses)
+    }
+
+    fn share_of_load(&self, progress: ProgressCounters) -> f64 {
         let of_network =
             progress.transmissions as f64 + progress.work.as_f64() * self.per_byte_of_work;
         // The record of a QP's last slices comes only with its next ones, but no all-to-all is left without traffic.
         let work_left = (1.0 - progress.work.as_f64() / self.work).max(0.0);
         let most_left = (self.of_network - of_network).max(0.0) * (1.0 + self.most_of_peers)
             + self.of_calls * work_left;
-        ((of_network + self.of_collectives).max(self.total - most_left) / self.total).min(1.0)
-    }
-
-    /// Returns the shares of a sampled run's time on so many `cores` at which its pass ends, and its first round of windows.
-    pub fn stages(&self, budget: Budget, cores: usize) -> [f64; 2] {
-        if !budget.can_look_back {
-            let windows = SHARE_OF_LAST_WINDOWS * (budget.asked / budget.default).max(1.0);
-            return [1.0 - windows / (1.0 - SHARE_OF_LAST_WINDOWS + windows), 1.0];
-        }
-        let pass = self.seconds / self.useful_cores.min(cores as f64);
-        let first_round =
-            seconds_of_window(budget.work_of_window(budget.asked * budget.transmissions));
-        let windows = first_round / (1.0 - SHARE_OF_SECOND_ROUND) / cores as f64;
-        let pass = pass / (pass + windows);
-        [pass, 1.0 - SHARE_OF_SECOND_ROUND * (1.0 - pass)]
+        ((of_network + self.spent.on_collectives).max(self.total - most_left) / self.total).min(1.0)
     }
 }
 
@@ -206,5 +237,26 @@ mod tests {
             effort.share_done(fluid.progress())
         });
         assert!((0.1..0.3).contains(&after_ring) && at_end > 0.95, "{after_ring}, {at_end}");
+    }
+
+    #[test]
+    fn pauses_count_as_work_and_are_expected_to_end_with_the_loads_that_follow_a_schedule() {
+        let text = "topology = { kind = 'star', hosts = 32 }\n\
+            training = [{ ranks = 16, bytes = '64MiB' }]\n\
+            reads = [{ servers = 8, clients = 1, bytes = '1MiB', count = 10, within = '5ms' }]";
+        let request = Request {
+            text: Some(text.into()),
+            schemes: vec!["dcqcn".into()],
+            ..Request::default()
+        };
+        let experiment = Scenario::load(&request).unwrap().build("dcqcn", 1).unwrap();
+        let mut effort = PassEffort::of(&experiment, &Census::of(&experiment));
+        // The pauses have taken as long as all the load will, and have let nothing else move.
+        effort.add_pauses(1, Duration::from_picos((effort.total / effort.per_paused_pico) as u64));
+        let percents = [0.5, 1.0].map(|of_reads| {
+            effort.spent.scheduled_payload = of_reads * SHARE_WHEN_OVER * 80.0 * 1024.0 * 1024.0;
+            (100.0 * effort.share_done(ProgressCounters::default())).round()
+        });
+        assert_eq!(percents, [33.0, 50.0]);
     }
 }

@@ -13,11 +13,12 @@ use fabric_records::{LoadKind, Summary};
 use crate::Error;
 use crate::budget::Budget;
 use crate::early::EarlyWindows;
-use crate::effort::PassEffort;
+use crate::effort::{PassEffort, Spent};
 use crate::gaps::{Exposure, ExposureMeter, Usage};
 use crate::restart_points::RestartPoints;
 use crate::sample::{Sample, Window};
 use crate::sampler::Sampler;
+use crate::share_done::ShareDone;
 use crate::span::Span;
 use crate::survey::{MAX_TAGS, Survey};
 use crate::task::WindowTask;
@@ -113,6 +114,7 @@ pub(crate) struct FluidPass<'scope, 'a> {
     pub waits: Option<Waits>,
     pub exposure: Option<ExposureMeter<'a>>,
     pub effort: PassEffort,
+    pub share: ShareDone,
     /// It has the pass's cores.
     pub sampler: Sampler<'scope, 'a>,
 }
@@ -123,7 +125,7 @@ type Saved<'a> = (
     Vec<Sample>,
     Option<Waits>,
     Option<Exposure>,
-    f64,
+    Spent,
     &'a [u8],
 );
 
@@ -138,12 +140,15 @@ impl<'scope, 'a> FluidPass<'scope, 'a> {
         if let Some(notes) = &mut notes {
             notes.survey.step = fluid.step();
         }
+        let effort = PassEffort::of(experiment, &Census::of(experiment));
+        let (budget, cores) = (notes.as_ref().map(|it| it.budget), sampler.cores.cores());
         Ok(Self {
             experiment,
             loads,
             waits: Waits::of(experiment),
             exposure: ExposureMeter::of(experiment),
-            effort: PassEffort::of(experiment, &Census::of(experiment)),
+            share: ShareDone::new(&effort, budget, cores, sampler.has_executor()),
+            effort,
             fluid: Some(fluid),
             usage: None,
             notes,
@@ -184,6 +189,7 @@ impl NetworkModel for FluidPass<'_, '_> {
         }
         self.sampler.poll();
         let threads = self.sampler.cores.cores();
+        self.effort.add_pauses(fluid.paused_queues(), until - from);
         let Some(notes) = &mut self.notes else {
             fluid.advance(until, threads, records);
             self.note(records);
@@ -215,7 +221,7 @@ impl NetworkModel for FluidPass<'_, '_> {
     fn share_done(&self) -> f64 {
         let done = self.effort.share_done(self.progress());
         self.sampler.cores.set_progress(done);
-        done
+        self.share.during_pass(done, self.sampler.seconds())
     }
 
     fn save(&self) -> Vec<u8> {
@@ -229,7 +235,7 @@ impl NetworkModel for FluidPass<'_, '_> {
             &self.sampler.samples,
             &self.waits,
             self.exposure.as_ref().map(|it| &it.exposure),
-            self.effort.of_collectives,
+            &self.effort.spent,
             serde_bytes::Bytes::new(&state),
         ))
         .expect("a state is plain data")
@@ -254,7 +260,7 @@ impl NetworkModel for FluidPass<'_, '_> {
         if let Some((meter, exposure)) = self.exposure.as_mut().zip(exposure) {
             meter.exposure = exposure;
         }
-        self.effort.of_collectives = effort;
+        self.effort.spent = effort;
         self.sampler.restore(samples);
         if let Some((notes, (restart_points, survey, early))) = self.notes.as_mut().zip(noted) {
             notes.restart_points = restart_points;

@@ -38,6 +38,7 @@ mod restart_points;
 mod run;
 mod sample;
 mod sampler;
+mod share_done;
 mod solo;
 mod span;
 mod survey;

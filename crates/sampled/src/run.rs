@@ -28,7 +28,7 @@ use crate::window::setup_of;
 use crate::{Error, candidates, solo};
 
 /// The windows after the pass get at least this share of the budget, however much the early ones have taken.
-const MIN_LATE_SHARE: f64 = 0.3;
+pub(crate) const MIN_LATE_SHARE: f64 = 0.3;
 
 /// Requirements that are unsure get so much more, as a share of the first budget.
 const SHARE_FOR_UNSURE: f64 = 0.5;
@@ -151,12 +151,7 @@ impl Simulation<'_> {
 
     fn record(&self, mut pass: FluidPass<'_, '_>, mut output: RunOutput) -> Estimated {
         let (started, Self { experiment, checkpoints, .. }) = (Instant::now(), self);
-        let cores = pass.sampler.cores.cores();
         pass.sampler.cores.expect(pass.effort.seconds());
-        let stages =
-            pass.notes.as_ref().map_or([1.0; 2], |it| pass.effort.stages(it.budget, cores));
-        let on_progress = &|share: f64| (self.control.on_progress)(share * stages[0]);
-        let control = &RunControl { on_progress, ..*self.control };
         let solos = pass.notes.as_ref().map_or(Vec::new(), |notes| {
             let solos = solo::choose(experiment, &notes.required_tags, notes.budget);
             for (window, transmissions) in &solos {
@@ -169,12 +164,13 @@ impl Simulation<'_> {
         let recording = ModelRun {
             experiment,
             threads,
-            control,
+            control: self.control,
             checkpoints: *checkpoints,
             observer: self.observer,
         };
         let initial = output.summary.clone();
         let summary = recording.record(&mut pass, &mut output)?;
+        let stages = pass.share.stages(pass.sampler.seconds());
         let FluidPass { notes, sampler, usage, waits, exposure, .. } = &mut pass;
         sampler.end_pass();
         output.writer.finish_with(summary, |run| {

@@ -13,6 +13,7 @@ use fabric_model::units::Time;
 use crate::Error;
 use crate::cost::seconds_of_window;
 use crate::sample::{Sample, Window};
+use crate::share_done::WindowSeconds;
 use crate::task::{WindowExecutor, WindowTask};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -48,6 +49,8 @@ pub(crate) struct Sampler<'scope, 'env> {
     held_up: f64,
     /// The sum of the work of waiting windows and of that, which the running windows were last told of.
     told_behind: f64,
+    /// The cost of all the windows that it has been given, with or without a sample.
+    given: f64,
     waiting: Vec<WindowTask>,
     running: Vec<Running<'scope>>,
     /// Those of an earlier attempt at the run too.
@@ -86,6 +89,7 @@ impl<'scope, 'env> Sampler<'scope, 'env> {
             most_cores,
             held_up: 0.0,
             told_behind: 0.0,
+            given: 0.0,
             waiting: Vec::new(),
             running: Vec::new(),
             samples: saved.unwrap_or_default(),
@@ -96,6 +100,7 @@ impl<'scope, 'env> Sampler<'scope, 'env> {
 
     /// Has a window run, unless it has a sample already.
     pub fn add(&mut self, task: WindowTask) {
+        self.given += task.cost;
         if self.sample_of(&task.window).is_none() {
             self.waiting.insert(self.waiting.partition_point(|it| it.cost < task.cost), task);
         }
@@ -181,7 +186,20 @@ impl<'scope, 'env> Sampler<'scope, 'env> {
     }
 
     fn cost_left(&self) -> f64 {
-        self.waiting.iter().map(|it| it.cost).chain(self.running.iter().map(|it| it.cost)).sum()
+        let left =
+            |it: &Running<'_>| it.cost * (1.0 - it.cores.as_ref().map_or(0.0, CoreShare::progress));
+        self.waiting.iter().map(|it| it.cost).chain(self.running.iter().map(left)).sum()
+    }
+
+    /// Returns what one core would take for the windows that it has been given.
+    pub fn seconds(&self) -> WindowSeconds {
+        let [given, left] = [self.given, self.cost_left()].map(seconds_of_window);
+        WindowSeconds { given, left }
+    }
+
+    /// Returns whether the windows run elsewhere than on the cores of the pass.
+    pub fn has_executor(&self) -> bool {
+        self.means.executor.is_some()
     }
 
     /// Returns how many windows wait for a core or for memory.

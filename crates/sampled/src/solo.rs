@@ -31,10 +31,14 @@ use crate::window::{WindowResult, scratch_folder, setup_of};
 /// Solos come on top of the budget for windows, and add at most this share of the default budget.
 const MAX_SHARE: f64 = 0.4;
 
+/// The traffic of reads or writes alone is sparse, so each packet pays for its own cache misses. It takes this many times
+/// as long as one of a window; see journal/1340.
+const TIMES_WHEN_SPARSE: f64 = 3.0;
+
 /// The fluid model notices a cancellation after so much simulated time.
 const STRIDE: Duration = Duration::from_millis(1);
 
-/// Returns the solos that the `budget` affords, each with its transmissions of data packets. Loads that have one of
+/// Returns the solos that the `budget` affords, each with the transmissions of a window that takes as long. Loads that have one of
 /// the `required_tags` come first, then reads and writes, and then the cheapest.
 pub(crate) fn choose(
     experiment: &Experiment,
@@ -52,12 +56,13 @@ pub(crate) fn choose(
         * budget.default.min(budget.asked.max(MIN_SHARE_FOR_EXACT))
         * budget.transmissions;
     let mut chosen = Vec::new();
-    for (tag, _, cost) in costs.sorted_by_key(|&(tag, is_collective, cost)| {
+    for (tag, is_collective, cost) in costs.sorted_by_key(|&(tag, is_collective, cost)| {
         (!required_tags.contains(tag), is_collective, cost as u64)
     }) {
         if cost <= left {
             left -= cost;
-            chosen.push((Window::solo(tag), cost));
+            let times = if is_collective { 1.0 } else { TIMES_WHEN_SPARSE };
+            chosen.push((Window::solo(tag), cost * times));
         }
     }
     chosen
