@@ -527,6 +527,13 @@ impl Workload {
             }
             while let Some(message) = member.upcoming {
                 unsent.add([message], Waiting::ForItsStart);
+                if let (Generator::StorageServer(server), LoadKind::Reads(plan)) =
+                    (&member.generator, &load.kind)
+                    && !unsent.has_room()
+                {
+                    unsent.count(message.tag, server.count_remaining(load, plan));
+                    break;
+                }
                 member.prepare_next(load);
             }
         }

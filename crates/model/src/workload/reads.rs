@@ -73,6 +73,17 @@ impl StorageServer {
             }
         }
     }
+
+    /// Returns how many more answers [`Self::next`] would give.
+    pub fn count_remaining(&self, load: &Load, plan: &Reads) -> u64 {
+        let (position, reads) = (u64::from(self.position), &plan.reads[self.next_read..]);
+        if plan.are_clients_servers {
+            let answers = |read: &&Read| plan.place_of(position, read, &load.hosts).is_some();
+            return reads.iter().filter(answers).count() as u64;
+        }
+        let keys = reads.iter().map(|read| read.draw);
+        count_shuffled_below(plan.fan_in.into(), position, load.hosts.len() as u64, keys)
+    }
 }
 
 /// Returns the image of `position` under the permutation of `0..count` that `key` selects.
@@ -80,17 +91,52 @@ impl StorageServer {
 /// The servers whose image is below the fan-in answer a read. The permutation is a Feistel network
 /// with cycle walking, so each server can compute its own image without computing the others'.
 fn shuffled(mut position: u64, count: u64, key: u64) -> u64 {
-    let half = count.next_power_of_two().ilog2().div_ceil(2).max(1);
-    let mask = (1 << half) - 1;
     loop {
-        for round in 0..6 {
-            let (left, right) = (position >> half, position & mask);
-            position = right << half | (left ^ mix(key ^ (right << 8 | round))) & mask;
-        }
+        [position] = encipher([position], count, [key]);
         if position < count {
             return position;
         }
     }
+}
+
+/// Returns for how many of the `keys` the [`shuffled`] image of `position` is below `limit`, which is at most `count`.
+/// Each round waits for the one before, so this walks the cycles of several keys side by side.
+fn count_shuffled_below(
+    limit: u64,
+    position: u64,
+    count: u64,
+    keys: impl Iterator<Item = u64>,
+) -> u64 {
+    const LANES: usize = 4;
+    let (mut walks, mut below) = (Vec::from_iter(keys.map(|key| (position, key))), 0);
+    while walks.len() >= LANES {
+        let (whole, mut kept) = (walks.len() / LANES * LANES, 0);
+        for first in (0..whole).step_by(LANES) {
+            let lanes: [_; LANES] = std::array::from_fn(|lane| walks[first + lane]);
+            let images = encipher(lanes.map(|it| it.0), count, lanes.map(|it| it.1));
+            for (image, (_, key)) in images.into_iter().zip(lanes) {
+                below += u64::from(image < limit);
+                walks[kept] = (image, key);
+                kept += usize::from(image >= count);
+            }
+        }
+        walks.drain(kept..whole);
+    }
+    below + walks.iter().filter(|&&(at, key)| shuffled(at, count, key) < limit).count() as u64
+}
+
+/// Passes each of the `positions` once through the Feistel network that has its key, and is wide enough for `count`.
+#[inline(always)]
+fn encipher<const N: usize>(mut positions: [u64; N], count: u64, keys: [u64; N]) -> [u64; N] {
+    let half = count.next_power_of_two().ilog2().div_ceil(2).max(1);
+    let mask = (1 << half) - 1;
+    for round in 0..6 {
+        for (position, key) in positions.iter_mut().zip(keys) {
+            let (left, right) = (*position >> half, *position & mask);
+            *position = right << half | (left ^ mix(key ^ (right << 8 | round))) & mask;
+        }
+    }
+    positions
 }
 
 #[cfg(test)]
@@ -103,6 +149,18 @@ mod tests {
             let mut places: Vec<_> = (0..count).map(|at| super::shuffled(at, count, key)).collect();
             places.sort_unstable();
             prop_assert_eq!(places, (0..count).collect::<Vec<_>>());
+        }
+
+        #[test]
+        fn counting_many_keys_together_agrees_with_shuffling_for_each(
+            count in 1..500u64,
+            [position, limit]: [u64; 2],
+            keys: Vec<u64>,
+        ) {
+            let (position, limit) = (position % count, 1 + limit % count);
+            let alone = keys.iter().filter(|&&key| super::shuffled(position, count, key) < limit);
+            let together = super::count_shuffled_below(limit, position, count, keys.iter().copied());
+            prop_assert_eq!(together, alone.count() as u64);
         }
     }
 }
