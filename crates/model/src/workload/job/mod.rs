@@ -38,10 +38,10 @@ use numbering::{Exchange, Exchanges, Planner};
 /// A job whose programs are known to match, placed on its hosts.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Job {
-    programs: Programs,
+    /// Clones of the job share these, the graphs and the exchanges.
+    programs: Arc<Programs>,
     /// One for each program.
-    graphs: Vec<Graph>,
-    /// Clones of the job share these.
+    graphs: Arc<[Graph]>,
     exchanges: Arc<Exchanges>,
     /// About how many messages one iteration has.
     messages_per_iteration: u64,
@@ -91,8 +91,8 @@ impl Job {
         let exchanges = Arc::new(Exchanges::new(&matches, planner)?);
         let job = Self {
             operations_per_iteration: programs.operations(),
-            programs,
-            graphs,
+            programs: Arc::new(programs),
+            graphs: graphs.into(),
             exchanges,
             messages_per_iteration: 0,
             storage,
