@@ -20,10 +20,12 @@ const USUAL_WINDOWS_AT_ONCE: f64 = 2.0;
 /// What one run is expected to need.
 pub struct Estimate {
     census: Census,
-    /// The work of the packet engine, and that of the fluid model.
-    parts: [Work; 2],
+    effort: Effort,
     peak_bytes: f64,
 }
+
+/// The work of the packet engine, and that of the fluid model.
+pub struct Effort([Work; 2]);
 
 struct Work {
     seconds_on_one_core: f64,
@@ -34,28 +36,46 @@ struct Work {
 impl Estimate {
     pub fn of(experiment: &Experiment) -> Self {
         let census = Census::until_stopped(experiment);
-        let (settings, topology) = (&experiment.fabric.settings, &experiment.fabric.topology);
-        let Cost { engine, of_packets, of_pass } = Cost::of(experiment, &census);
+        let cost @ Cost { engine, .. } = Cost::of(experiment, &census);
+        let windows = if engine == Engine::Sampled { USUAL_WINDOWS_AT_ONCE } else { 1.0 };
+        // A run that is stopped also lists messages that it has not sent.
+        let whole = experiment.fabric.settings.until.map_or(census, |_| Census::of(experiment));
+        let peak_bytes = MemoryNeeds::under(experiment, &whole, engine).with_windows(windows);
+        Self { census, effort: Effort::at(&cost, experiment, &census), peak_bytes }
+    }
+
+    pub fn seconds_on(&self, cores: usize) -> f64 {
+        self.effort.seconds_on(cores)
+    }
+}
+
+impl Effort {
+    pub fn of(experiment: &Experiment) -> Self {
+        let census = Census::until_stopped(experiment);
+        Self::at(&Cost::of(experiment, &census), experiment, &census)
+    }
+
+    fn at(
+        &Cost { of_packets, of_pass, .. }: &Cost,
+        experiment: &Experiment,
+        census: &Census,
+    ) -> Self {
+        let topology = &experiment.fabric.topology;
         // A host without a QP sends nothing, so it gives a core no work.
         let senders = (topology.hosts().count() as f64).min(census.queue_pairs);
         let parts = [
             (of_packets, senders / SENDERS_PER_CORE),
             (of_pass, (census.queue_pairs / QUEUE_PAIRS_FOR_ONE_CORE).sqrt()),
         ];
-        let parts = parts.map(|(seconds, cores)| Work {
+        Self(parts.map(|(seconds, cores)| Work {
             seconds_on_one_core: seconds,
             useful_cores: cores.max(1.0),
-        });
-        let windows = if engine == Engine::Sampled { USUAL_WINDOWS_AT_ONCE } else { 1.0 };
-        // A run that is stopped also lists messages that it has not sent.
-        let whole = settings.until.map_or(census, |_| Census::of(experiment));
-        let peak_bytes = MemoryNeeds::under(experiment, &whole, engine).with_windows(windows);
-        Self { census, parts, peak_bytes }
+        }))
     }
 
     pub fn seconds_on(&self, cores: usize) -> f64 {
         let speedup = |it: &Work| it.useful_cores.min(cores as f64).powf(SPEEDUP_EXPONENT);
-        self.parts.iter().map(|it| it.seconds_on_one_core / speedup(it)).sum()
+        self.0.iter().map(|it| it.seconds_on_one_core / speedup(it)).sum()
     }
 }
 

@@ -4,7 +4,7 @@ use fabric_bench::Scenario;
 use fabric_model::settings::Engine;
 
 use super::Args;
-use crate::describe::estimate::{Estimate, rough_time};
+use crate::describe::estimate::{Effort, rough_time};
 
 const LONG_SECONDS: f64 = 600.0;
 
@@ -38,6 +38,6 @@ pub fn seconds_with_packets(
     experiment.fabric.settings.engine = Engine::Packet;
     let runs = schemes.len().saturating_mul(seeds as usize).max(1);
     let cores = fabric_study::usable_cores(args.threads);
-    let each = Estimate::of(&experiment).seconds_on((cores / runs).max(1));
+    let each = Effort::of(&experiment).seconds_on((cores / runs).max(1));
     Some([each, each * (runs as f64 / cores as f64).max(1.0)])
 }
