@@ -1,5 +1,6 @@
 //! A run's links and pauses, by port and time.
 
+use std::ops::Range;
 use std::sync::OnceLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,7 +10,7 @@ use fabric_records::{
     Error, FaultKind, FaultRow, Incident, NodeName, NodeNames, PortName, PortRow, Records, Summary,
     Tier, WatchdogRow,
 };
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use super::keys::{PortKey, Span};
@@ -61,7 +62,10 @@ pub struct RunIndex<'a> {
     pub slow_receivers: Vec<u32>,
     tiers: FxHashMap<u32, Tier>,
     /// Names are large and few ports are ever asked for, so a link is made when it is first needed.
-    links: FxHashMap<PortKey, (&'a PortRow, LazyLink)>,
+    /// They are in order of node and port.
+    links: Vec<(&'a PortRow, LazyLink)>,
+    /// Where the `links` of each node are.
+    places: FxHashMap<u32, Range<usize>>,
 }
 
 impl<'a> RunIndex<'a> {
@@ -72,8 +76,15 @@ impl<'a> RunIndex<'a> {
     ) -> Result<Self, Error> {
         let tiers: FxHashMap<_, _> = records.nodes.iter().map(|it| (it.node, it.tier)).collect();
         let names = NodeNames::from_rows(&records.nodes).with_ports(&records.ports);
-        let mut links = FxHashMap::with_capacity_and_hasher(records.ports.len(), FxBuildHasher);
-        links.extend(records.ports.iter().map(|it| ((it.node, it.port), (it, OnceLock::new()))));
+        let mut rows = Vec::from_iter(&records.ports);
+        rows.sort_by_key(|it| (it.node, it.port));
+        rows.dedup_by_key(|it| (it.node, it.port));
+        let (mut places, mut end) = (FxHashMap::default(), 0);
+        for of_node in rows.chunk_by(|a, b| a.node == b.node) {
+            places.insert(of_node[0].node, end..end + of_node.len());
+            end += of_node.len();
+        }
+        let links = rows.into_iter().map(|row| (row, OnceLock::new())).collect();
         let slow = fabric.iter().flat_map(|fabric| {
             fabric.topology.hosts().filter(|&it| fabric.receive_rate(it).is_some())
         });
@@ -85,12 +96,31 @@ impl<'a> RunIndex<'a> {
             slow_receivers: slow.map(|host| host.0).collect(),
             tiers,
             links,
+            places,
             names,
         })
     }
 
-    pub fn link(&self, port_key: PortKey) -> Option<&Link> {
-        let &(row, ref link) = self.links.get(&port_key)?;
+    fn lazy_links_of(&self, node: u32) -> &[(&'a PortRow, LazyLink)] {
+        self.places.get(&node).map_or(&[], |places| &self.links[places.clone()])
+    }
+
+    /// The rows of the ports of `node`, in order. A search of the whole fabric reads these, and makes no links.
+    pub fn port_rows_of(&self, node: u32) -> impl Iterator<Item = &'a PortRow> {
+        self.lazy_links_of(node).iter().map(|it| it.0)
+    }
+
+    /// Whether the run has a switch with this number.
+    pub fn is_switch(&self, node: u32) -> bool {
+        self.tiers.get(&node).is_some_and(|&tier| tier != Tier::Host)
+    }
+
+    pub fn link(&self, (node, port): PortKey) -> Option<&Link> {
+        let links = self.lazy_links_of(node);
+        // Ports are numbered from 1, and only a damaged table lacks any.
+        let usual = links.get(usize::from(port).wrapping_sub(1)).filter(|it| it.0.port == port);
+        let search = || links.get(links.binary_search_by_key(&port, |it| it.0.port).ok()?);
+        let &(row, ref link) = usual.or_else(search)?;
         let make = || {
             let PortRow { node, port, peer, .. } = *row;
             let (tier, peer_tier) = (*self.tiers.get(&node)?, *self.tiers.get(&peer)?);

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 
 use fabric_model::ids::NodeId;
-use fabric_records::Tier;
 use rustc_hash::FxHashMap;
 
 use super::keys::PortKey;
@@ -14,10 +13,10 @@ pub(super) fn ports_between(run_index: &RunIndex, src: u32, dst: u32) -> Vec<Por
     let [from_src, from_dst] = [(src, dst), (dst, src)].map(|it| hop_counts(run_index, it));
     let Some(&shortest) = from_src.get(&dst) else { return Vec::new() };
     let mut ports = Vec::new();
-    for (&node, &before) in &from_src {
-        for link in run_index.links_of(node) {
-            if from_dst.get(&link.port.peer).is_some_and(|after| before + 1 + after == shortest) {
-                ports.push((node, link.port.port));
+    for (&node, &before) in from_src.iter().filter(|&(_, &before)| before < shortest) {
+        for row in run_index.port_rows_of(node) {
+            if from_dst.get(&row.peer).is_some_and(|after| before + 1 + after == shortest) {
+                ports.push((node, row.port));
             }
         }
     }
@@ -39,10 +38,13 @@ fn hop_counts(run_index: &RunIndex, (src, dst): (u32, u32)) -> FxHashMap<u32, u3
     let mut counts = FxHashMap::from_iter([(src, 0)]);
     let mut pending = VecDeque::from([(src, 0)]);
     while let Some((node, count)) = pending.pop_front() {
-        let ports = run_index.links_of(node).map(|link| link.port);
+        let ports = run_index.port_rows_of(node);
         for port in ports.filter(|it| node != src || may_leave_by(it.port)) {
-            let forwards = port.peer_tier != Tier::Host;
-            if (forwards || port.peer == dst) && !counts.contains_key(&port.peer) {
+            if counts.contains_key(&port.peer) {
+                continue;
+            }
+            let forwards = run_index.is_switch(port.peer);
+            if forwards || port.peer == dst {
                 counts.insert(port.peer, count + 1);
                 pending.extend(forwards.then_some((port.peer, count + 1)));
             }
