@@ -1,9 +1,10 @@
 //! What the load did to the fabric: pauses, back-offs, queues and buffers.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_records::{Error, NodeRow, PortRow, Records, Summary, Tier};
+use rustc_hash::FxHashMap;
 
 use crate::units::{Bytes, Nanos};
 
@@ -68,13 +69,13 @@ impl Congestion {
         let Self { first_pause, first_backoff, .. } = &mut congestion;
         records.pauses.for_each(|it| keep_least(first_pause, Some(it.from_ns.into())))?;
         records.backoffs.for_each(|it| keep_least(first_backoff, Some(it.at_ns.into())))?;
-        let mut tiers = HashMap::new();
+        let mut tiers = FxHashMap::default();
         for node in &records.nodes {
             tiers.insert(node.node, node.tier);
             congestion.pool(&Self::of_node(node));
         }
         for port in &records.ports {
-            congestion.pool(&Self::of_port(port, tiers.get(&port.node).copied()));
+            congestion.add_port(port, tiers.get(&port.node).copied());
         }
         Ok(congestion)
     }
@@ -89,21 +90,20 @@ impl Congestion {
         }
     }
 
-    fn of_port(port: &PortRow, tier: Option<Tier>) -> Self {
+    fn add_port(&mut self, port: &PortRow, tier: Option<Tier>) {
+        if let Some(tier) = tier {
+            self.paused_by_tier.entry(tier).or_default().0 += Nanos::from(port.paused_ns).0;
+            *self.paused_ports.entry(tier).or_default() += u64::from(port.paused_ns > 0);
+        }
         let fill = port.fill_ns.map(Nanos::from);
-        Self {
-            paused_by_tier: tier.map(|tier| (tier, port.paused_ns.into())).into_iter().collect(),
-            paused_ports: tier
-                .map(|tier| (tier, (port.paused_ns > 0).into()))
-                .into_iter()
-                .collect(),
+        self.pool(&Self {
             sending: Nanos(8e9 * port.sent_bytes as f64 / port.rate_bps.max(1) as f64),
             peak_queue: if tier == Some(Tier::Host) { 0 } else { port.peak_queue_bytes }.into(),
             ports_at_limit: port.limit_reached_ns.is_some().into(),
             first_at_limit: port.limit_reached_ns.map(|at| LimitReached { at: at.into(), fill }),
             fastest_fill: fill,
             ..Self::default()
-        }
+        });
     }
 
     /// The time paused, as a share of the time for which ports were sending or paused. Idle ports and idle time do

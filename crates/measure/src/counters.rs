@@ -145,7 +145,8 @@ type Port = (u32, u16);
 #[derive(Debug)]
 pub struct Counters {
     ports: Vec<(Port, Device)>,
-    activities: FxHashMap<(Port, u8), Activity>,
+    /// Boxes keep the table small, and lie in the order in which the ports are read.
+    activities: FxHashMap<(Port, u8), Box<Activity>>,
     /// The priorities that any port used. No hardware has the escape class, so it is left out.
     priorities: BTreeSet<u8>,
     names: NodeNames,
@@ -181,7 +182,7 @@ impl Counters {
         let mut peers = Vec::from_iter(peers);
         peers.sort_unstable();
         peers.dedup_by_key(|&mut (port, _)| port);
-        let mut activities = FxHashMap::<(Port, u8), Activity>::default();
+        let mut activities = FxHashMap::<(Port, u8), Box<Activity>>::default();
         let mut priorities = BTreeSet::new();
         records.port_priorities.for_each(|row| {
             let port = (row.node, row.port);
@@ -228,7 +229,8 @@ impl Counters {
     /// Calls `visit` with each counter of one `port`: its index in [`COUNTERS`], its priority if it
     /// has one, and its value.
     fn read_port(&self, port: Port, device: Device, mut visit: impl FnMut(usize, Option<u8>, u64)) {
-        let of_priority = |&priority| (priority, self.activities.get(&(port, priority)));
+        let of_priority =
+            |&priority| (priority, self.activities.get(&(port, priority)).map(Box::as_ref));
         let activities = Vec::from_iter(self.priorities.iter().map(of_priority));
         for (index, counter) in COUNTERS.iter().enumerate().filter(|(_, it)| it.device == device) {
             let values =
@@ -263,16 +265,17 @@ impl Counters {
     /// Returns the total of each counter that is not zero everywhere, under a key that sorts the
     /// counters of all runs in one order.
     pub fn totals(&self) -> BTreeMap<(usize, Option<u8>), CounterTotal> {
-        let mut sums = BTreeMap::<_, (u64, Port, u64)>::new();
+        // The last place of each counter is for all priorities together.
+        let mut sums =
+            vec![[(0u64, Port::default(), 0); ESCAPE_PRIORITY as usize + 1]; COUNTERS.len()];
         let active = FxHashSet::from_iter(self.activities.keys().map(|&(port, _)| port));
         for &(port, device) in self.ports.iter().filter(|(port, _)| active.contains(port)) {
             self.read_port(port, device, |index, priority, value| {
-                if value > 0 {
-                    let (sum, at, highest) = sums.entry((index, priority)).or_default();
-                    *sum = sum.saturating_add(value);
-                    if value > *highest {
-                        (*at, *highest) = (port, value);
-                    }
+                let place = usize::from(priority.unwrap_or(ESCAPE_PRIORITY));
+                let (sum, at, highest) = &mut sums[index][place];
+                *sum = sum.saturating_add(value);
+                if value > *highest {
+                    (*at, *highest) = (port, value);
                 }
             });
         }
@@ -288,7 +291,9 @@ impl Counters {
             };
             (key, total)
         };
-        sums.into_iter().map(total).collect()
+        let priorities = || (0..ESCAPE_PRIORITY).map(Some).chain([None]);
+        let keys = (0..COUNTERS.len()).flat_map(|index| priorities().map(move |it| (index, it)));
+        keys.zip(sums.into_iter().flatten()).filter(|(_, (sum, ..))| *sum > 0).map(total).collect()
     }
 }
 
