@@ -237,7 +237,10 @@ impl Executor for ThreadExecutor<'_> {
         if self.partitions.threads * 4 <= self.tuner.max_threads() {
             self.resize(self.tuner.max_threads());
         }
-        Ok(self.gather(|scheduler| scheduler.finish(now)))
+        let report = self.gather(|scheduler| scheduler.finish(now));
+        // A run that has been stopped may have a million packets in flight, which one thread would free otherwise.
+        self.partitions.drain(&mut self.pool, drop);
+        Ok(report)
     }
 
     fn placement(&self) -> String {
