@@ -65,12 +65,22 @@ enum Task {
 /// Sends entries of the log to the [`CheckpointWriter`], unless that has given up.
 pub(crate) struct LogWriter(SyncSender<Task>);
 
+/// Records that are serialised as their slice would be, but are prefetched meanwhile.
+struct Prefetched<'a>(&'a [&'a Record]);
+
+impl serde::Serialize for Prefetched<'_> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(crate::recorder::prefetching(self.0))
+    }
+}
+
 impl LogWriter {
     /// Appends `records` and `totals` to the log. They must be in the order in which their rows are written.
     pub fn append(&self, records: &[&Record], totals: &SliceTotals) {
         let encode = |records: &[&Record], totals: &SliceTotals| {
             let room = Vec::with_capacity(32 * records.len());
-            postcard::to_extend(&(records, totals), room).expect("records are plain data")
+            postcard::to_extend(&(Prefetched(records), totals), room)
+                .expect("records are plain data")
         };
         let chunks = records.par_chunks(RECORDS_PER_ENTRY);
         let mut entries: Vec<_> = chunks.map(|it| encode(it, &SliceTotals::default())).collect();

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::RECORDS_PER_TASK;
 use super::messages::outcome;
-use super::shards::RecordTimes;
+use super::shards::{RecordTimes, prefetching};
 
 /// The input is hashed in pieces of this size, each of which is a whole subtree.
 const PIECE_BYTES: usize = 1 << 16;
@@ -43,7 +43,7 @@ impl Digest {
         let folds_transfers = fabric.folds_transfers();
         let encode = |(task, records): (usize, &[&Record])| {
             let (mut bytes, mut fold) = (Vec::with_capacity(32 * records.len()), Fold::default());
-            for (position, record) in (task * RECORDS_PER_TASK..).zip(records) {
+            for (position, record) in (task * RECORDS_PER_TASK..).zip(prefetching(records)) {
                 match record.event {
                     Event::Ended { ref message, posting: Some(posting), ending: Ending::Acked }
                         if folds_transfers

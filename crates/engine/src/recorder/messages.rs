@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use super::RECORDS_PER_TASK;
 use super::awaited_legs::unsent_leg;
 use super::lookups::{Lookup, Lookups};
-use super::shards::{FoundTimes, RecordTimes, SHARDS, Shards, shard_of};
+use super::shards::{FoundTimes, RecordTimes, SHARDS, Shards, prefetching, shard_of};
 
 /// What is known of the messages whose senders have not yet recorded their end, by shard.
 #[derive(Default)]
@@ -58,17 +58,19 @@ impl Messages {
             _ => 0,
         });
         let of_shard = |(shard, own): (usize, &mut UnderWay)| {
-            let mut found = Found::default();
+            let (mut found, positions) =
+                (Found::default(), Vec::from_iter(shards.positions(shard)));
+            let records = Vec::from_iter(positions.iter().map(|&at| records[at]));
             // The clocks of a live fabric's nodes may put a wait after its message's end.
             if has_waits && fabric.nics_can_restart {
-                shards.positions(shard).for_each(|at| own.note_wait(records[at], shard));
+                records.iter().for_each(|record| own.note_wait(record, shard));
             }
-            shards.positions(shard).for_each(|at| {
+            for (record, at) in prefetching(&records).zip(positions) {
                 if has_waits && !fabric.nics_can_restart {
-                    own.note_wait(records[at], shard);
+                    own.note_wait(record, shard);
                 }
-                own.pair(records[at], at, &mut found);
-            });
+                own.pair(record, at, &mut found);
+            }
             found
         };
         let found: Vec<_> = parallel::map(self.0.iter_mut().enumerate(), of_shard);

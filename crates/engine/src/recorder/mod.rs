@@ -29,6 +29,7 @@ pub(crate) use condenser::operations::{
     are_thinned as thins_operations, planned as planned_operations,
 };
 pub use initial_summary::initial_summary;
+pub(crate) use shards::prefetching;
 pub(crate) use totals::port_row;
 
 use crate::barrier::EndReason;

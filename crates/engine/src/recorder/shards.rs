@@ -1,6 +1,7 @@
 //! Divides a batch of records into shards, each of which has state of its own and can be handled on
 //! its own thread.
 
+use fabric_model::prefetch;
 use fabric_model::record::Record;
 use fabric_model::units::Time;
 use fabric_records::parallel;
@@ -11,8 +12,19 @@ use super::RECORDS_PER_TASK;
 /// The number of shards. It is fixed, because their state is saved in checkpoints.
 pub(super) const SHARDS: usize = 32;
 
-/// For each task's part of a batch, the positions in the batch of each shard's records.
-pub(super) struct Shards(Vec<[Vec<u32>; SHARDS]>);
+/// A record is prefetched so many records before its turn.
+const RECORDS_AHEAD: usize = 12;
+
+/// For each task's part of a batch, the positions in the batch of each shard's records, and then of all others.
+pub(super) struct Shards(Vec<[Vec<u32>; SHARDS + 1]>);
+
+/// Iterates over `records` and prefetches the next ones. In order of time they lie far apart in memory.
+pub(crate) fn prefetching<'r>(records: &[&'r Record]) -> impl Iterator<Item = &'r Record> {
+    records.iter().enumerate().map(|(position, &record)| {
+        records.get(position + RECORDS_AHEAD).inspect(|&&later| prefetch(later));
+        record
+    })
+}
 
 /// Returns the shard that a `key` belongs to.
 #[inline]
@@ -27,6 +39,9 @@ impl Shards {
             let mut shards = std::array::from_fn(|_| Vec::with_capacity(records.len() / SHARDS));
             for (position, record) in ((task * RECORDS_PER_TASK) as u32..).zip(records) {
                 let mut bits = shards_of(record);
+                if bits == 0 {
+                    shards[SHARDS].push(position);
+                }
                 while bits != 0 {
                     shards[bits.trailing_zeros() as usize].push(position);
                     bits &= bits - 1;
@@ -40,6 +55,11 @@ impl Shards {
     /// Iterates over the positions of one shard's records, in order.
     pub fn positions(&self, shard: usize) -> impl Iterator<Item = usize> {
         self.0.iter().flat_map(move |task| &task[shard]).map(|&position| position as usize)
+    }
+
+    /// Iterates over the positions of the records that no shard has, in order.
+    pub fn other_positions(&self) -> impl Iterator<Item = usize> {
+        self.positions(SHARDS)
     }
 }
 

@@ -182,24 +182,25 @@ impl Condenser {
                 .collect();
             let found = Vec::from_iter(outputs.iter().map(|it| &it.deliveries));
             let deliveries = RecordTimes::merge(part.len(), &found);
-            let gather = || self.gather(batch, outputs, &lookups.experiment.fabric, &mut remainder);
+            let (fabric, others) = (&lookups.experiment.fabric, shards.other_positions());
+            let gather = || self.gather(batch, (outputs, others), fabric, &mut remainder);
             parallel::join(gather, || on_paired(part, &deliveries));
             records = rest;
         }
         remainder
     }
 
-    /// Adds what the shards have made of a `batch` to the `remainder`, with the records that are no shard's.
+    /// Adds what the shards have made of a `batch` to the `remainder`, with the records at the positions
+    /// that are no shard's.
     fn gather<'r>(
         &mut self,
         batch: shard::Batch<'_, 'r>,
-        outputs: Vec<ShardOutput<'r>>,
+        (outputs, others): (Vec<ShardOutput<'r>>, impl Iterator<Item = usize>),
         fabric: &Fabric,
         remainder: &mut Remainder<'r>,
     ) {
-        let all = batch.records.par_iter().enumerate().with_min_len(RECORDS_PER_TASK);
-        let others = all.filter(|(_, record)| owner(record).is_none());
-        let mut kept: Vec<_> = others.map(|(at, &it)| (at as u32, true, Kept::Given(it))).collect();
+        let given = |at: usize| (at as u32, true, Kept::Given(batch.records[at]));
+        let mut kept = Vec::from_iter(others.map(given));
         let mut transfers = Vec::new();
         for mut output in outputs {
             kept.extend(output.records.into_iter().map(|(at, it)| (at as u32, true, it)));
