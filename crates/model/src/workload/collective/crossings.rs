@@ -45,7 +45,7 @@ impl Launch<'_> {
         };
         match self.plan.schedule {
             _ if self.plan.volume().network_messages == 0.0 => {}
-            Schedule::Nccl(_) => Transport::new(*self).crossings().for_each(add),
+            Schedule::Nccl(_) => Transport::new(self).crossings().for_each(add),
             _ => self.for_each_message(|src, Message { id, dst, bytes: last, .. }| {
                 if !topology.share_domain(src, dst) {
                     let (channel, bytes) = (self.channel_of(id), last.as_f64());

@@ -213,21 +213,21 @@ impl Launch<'_> {
     /// `None` unless NCCL's steps are simulated one by one.
     pub fn slice_of(&self, id: MessageId) -> Option<SliceRoute> {
         let is_stepwise = matches!(self.plan.schedule, Schedule::Nccl(_));
-        is_stepwise.then(|| nccl::Transport::new(*self).slice_of(id))?
+        is_stepwise.then(|| nccl::Transport::new(self).slice_of(id))?
     }
 
     /// Returns a long series of messages of which each waits for the one before, with their senders.
     /// Returns `None` unless NCCL's steps are simulated one by one.
     pub fn chain(&self) -> Option<Vec<(NodeId, Message)>> {
         let is_stepwise = matches!(self.plan.schedule, Schedule::Nccl(_));
-        is_stepwise.then(|| nccl::Transport::new(*self).chain())
+        is_stepwise.then(|| nccl::Transport::new(self).chain())
     }
 
     /// Calls `visit` with each message of this execution and the host that sends it. That includes
     /// what other GPUs forward, and leaves out clear-to-sends.
     pub fn for_each_message(&self, mut visit: impl FnMut(NodeId, Message)) {
         let has_relays = matches!(&self.plan.schedule, Schedule::Nccl(it) if it.has_relays());
-        let transport = has_relays.then(|| nccl::Transport::new(*self));
+        let transport = has_relays.then(|| nccl::Transport::new(self));
         for (rank, &host) in self.communicator.hosts().iter().enumerate() {
             for message in
                 super::Participant::new(rank, self.plan).remaining(*self, usize::MAX).listed
@@ -245,7 +245,7 @@ impl Launch<'_> {
     pub(in crate::workload) fn later_legs(&self, id: MessageId) -> Vec<(NodeId, Message)> {
         match &self.plan.schedule {
             Schedule::Nccl(it) if it.has_relays() => {
-                nccl::Transport::new(*self).later_legs(id).collect()
+                nccl::Transport::new(self).later_legs(id).collect()
             }
             _ => Vec::new(),
         }
@@ -259,7 +259,7 @@ impl Launch<'_> {
         distance: u32,
         status: CompletionStatus,
     ) -> Option<ReadyMessage> {
-        nccl::Transport::new(*self).later_slice(id, distance, status)
+        nccl::Transport::new(self).later_slice(id, distance, status)
     }
 
     /// Returns whether a host that has `sent` a slice or a clear-to-send of this execution has another to send on that
@@ -271,7 +271,7 @@ impl Launch<'_> {
         let [of_sent, of_received] = [sent, received].map(|it| it.cleared_message().unwrap_or(it));
         is_stepwise
             && own.contains(&of_received.0)
-            && nccl::Transport::new(*self).share_connection(of_sent, of_received)
+            && nccl::Transport::new(self).share_connection(of_sent, of_received)
             && self.later_slice(sent, 1, CompletionStatus::Succeeded).is_some()
     }
 
@@ -280,7 +280,7 @@ impl Launch<'_> {
         let (_, index) = self.locate(id);
         match &self.plan.schedule {
             Schedule::Ideal(schedule) => (index % u64::from(schedule.channels)) as u8,
-            Schedule::Nccl(_) => nccl::Transport::new(*self).channel_of(id),
+            Schedule::Nccl(_) => nccl::Transport::new(self).channel_of(id),
             Schedule::Collapsed(_) => ChannelKind::NcclData.channel(0),
             Schedule::Simai(_) => 0,
         }
@@ -292,7 +292,7 @@ impl Launch<'_> {
     pub(crate) fn forward(&self, completion: Completion, ready: &mut Vec<ReadyMessage>) -> bool {
         match &self.plan.schedule {
             Schedule::Nccl(schedule) if schedule.has_relays() => {
-                nccl::Transport::new(*self).forward(completion, ready)
+                nccl::Transport::new(self).forward(completion, ready)
             }
             _ => false,
         }

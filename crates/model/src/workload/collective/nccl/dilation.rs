@@ -138,7 +138,7 @@ pub(crate) struct RingPlace {
 impl Launch<'_> {
     /// Returns the mean `round_trip` between the NICs of the servers that follow each other in a ring.
     pub fn mean_round_trip(&self, round_trip: impl Fn(NodeId, NodeId) -> Duration) -> Duration {
-        let (communicator, uses_pxn) = (self.communicator, Transport::new(*self).schedule.uses_pxn);
+        let (communicator, uses_pxn) = (self.communicator, Transport::new(self).schedule.uses_pxn);
         let servers = communicator.servers();
         let first_rank = |server| communicator.ranks_of(server % servers)[0] as usize;
         // An odd stride does not keep meeting the ends of leaves.
@@ -156,7 +156,7 @@ impl Launch<'_> {
             return None;
         };
         let dilation = schedule.dilation?;
-        let transport = Transport::new(*self);
+        let transport = Transport::new(self);
         let address = transport.address_of(id);
         Some(RingPlace {
             connection: address.first_id,

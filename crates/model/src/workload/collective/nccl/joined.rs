@@ -192,7 +192,7 @@ impl Launch<'_> {
     /// data `since` then.
     pub(crate) fn separate(&self, joined: Outcome, since: Time) -> Vec<ReadyMessage> {
         let Outcome { id, slices, status, .. } = joined;
-        let (transport, mut ready) = (Transport::new(*self), Vec::new());
+        let (transport, mut ready) = (Transport::new(self), Vec::new());
         let Address { connection: first, slice, leg, .. } =
             transport.address_of(id.cleared_message().unwrap_or(id));
         let (channels, apart) = transport.schedule.joined_channels();
@@ -218,7 +218,7 @@ impl Launch<'_> {
 
     /// See [`ReadyMessage::ids_per_channel`].
     pub(crate) fn ids_per_channel(&self) -> u64 {
-        let schedule = Transport::new(*self).schedule;
+        let schedule = Transport::new(self).schedule;
         u64::from(schedule.max_slices) * schedule.ids_per_slice()
     }
 

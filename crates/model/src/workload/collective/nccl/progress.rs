@@ -118,7 +118,7 @@ impl Progress {
         launch: Launch<'_>,
         ready: &mut Vec<ReadyMessage>,
     ) {
-        let event = &mut Event { now, transport: Transport::new(launch), ready };
+        let event = &mut Event { now, transport: Transport::new(&launch), ready };
         let shared = &mut self.shared;
         shared.status = status;
         shared.started_at = now + event.transport.schedule.start_latency;
@@ -148,7 +148,7 @@ impl Progress {
         if is_joined {
             return self.on_joined_completion(now, completion, launch, ready);
         }
-        let (transport, shared) = (Transport::new(launch), &mut self.shared);
+        let (transport, shared) = (Transport::new(&launch), &mut self.shared);
         let address @ Address { slice, leg, .. } = transport.address_of(id);
         if kind == CompletionKind::Acked && leg > 0 {
             // Nothing waits for the ACKs of a relay.
@@ -197,7 +197,7 @@ impl Progress {
 
     #[inline(always)]
     pub fn on_timer(&mut self, now: Time, launch: Launch<'_>, ready: &mut Vec<ReadyMessage>) {
-        let event = &mut Event { now, transport: Transport::new(launch), ready };
+        let event = &mut Event { now, transport: Transport::new(&launch), ready };
         while let Some((_, number)) = self.shared.timers.pop_first_if(|&(at, _)| at <= now) {
             if let Some(&(_, next)) = self.shared.timers.first() {
                 prefetch(&self.thread_groups[next as usize]);
@@ -242,7 +242,7 @@ impl Progress {
             separate.separate_channels();
             return separate.remaining(launch, most);
         }
-        let (transport, mut remaining) = (Transport::new(launch), Remaining::default());
+        let (transport, mut remaining) = (Transport::new(&launch), Remaining::default());
         let pattern = transport.pattern();
         for number in 0..pattern.thread_groups() {
             let (current, opened) = match self.thread_groups.get(number as usize) {
@@ -434,10 +434,9 @@ impl Shared {
         let window = transport.schedule.window;
         let end = state.slices.min(state.consumed + window);
         if !self.granularity.is_coarse() {
-            while state.cleared < end {
-                ready.push(transport.clear_to_send(state.back, state.cleared, self.status));
-                state.cleared += 1;
-            }
+            let (slices, back) = (state.cleared..end, state.back);
+            state.cleared = state.cleared.max(end);
+            ready.extend(slices.map(|slice| transport.clear_to_send(back, slice, self.status)));
             return;
         }
         // Inside a domain or a dilated ring, half of a window is ample to keep a connection busy.

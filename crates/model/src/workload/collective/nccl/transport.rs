@@ -24,7 +24,8 @@ pub const CLEAR_TO_SEND_BYTES: Bytes = Bytes(64);
 /// One execution of a schedule.
 #[derive(Clone, Copy)]
 pub(in crate::workload::collective) struct Transport<'a> {
-    pub(super) launch: Launch<'a>,
+    /// A copy would wait for the stores with which the caller has just made it.
+    pub(super) launch: &'a Launch<'a>,
     pub(super) schedule: &'a Schedule,
 }
 
@@ -65,7 +66,7 @@ pub(super) struct Leg {
 impl<'a> Transport<'a> {
     /// Returns the transport of `launch`, whose schedule must be NCCL's and not collapsed.
     #[inline(always)]
-    pub fn new(launch: Launch<'a>) -> Self {
+    pub fn new(launch: &'a Launch<'a>) -> Self {
         let plan::Schedule::Nccl(schedule) = &launch.plan.schedule else {
             unreachable!("only NCCL's schedule has a transport")
         };

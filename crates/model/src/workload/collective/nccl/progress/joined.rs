@@ -49,7 +49,7 @@ impl Progress {
         launch: Launch<'_>,
         ready: &mut Vec<ReadyMessage>,
     ) -> Joined {
-        let event = &mut Event { now, transport: Transport::new(launch), ready };
+        let event = &mut Event { now, transport: Transport::new(&launch), ready };
         let at_once = event.transport.schedule.concurrent_rounds;
         let mut joined = Joined {
             rank: self.shared.rank,
@@ -128,7 +128,7 @@ impl Joined {
         if !self.granularity.is_coarse() || !completion.is_none_or(is_usual) {
             return Some(self.separate(now, completion, launch, ready));
         }
-        let event = &mut Event { now, transport: Transport::new(launch), ready };
+        let event = &mut Event { now, transport: Transport::new(&launch), ready };
         if let Some(completion) = completion {
             self.on_completion(completion, event);
         }
@@ -212,7 +212,7 @@ impl Joined {
     /// Returns the same rank with thread groups, which have opened the connections of their rounds and have taken no step.
     fn with_thread_groups(&self, now: Time, launch: Launch<'_>) -> Progress {
         // The clear-to-sends of these connections have been sent.
-        let event = &mut Event { now, transport: Transport::new(launch), ready: &mut Vec::new() };
+        let event = &mut Event { now, transport: Transport::new(&launch), ready: &mut Vec::new() };
         let mut progress = Progress::new(self.rank);
         let shared = &mut progress.shared;
         (shared.granularity, shared.started_at) = (self.granularity, self.started_at);
@@ -239,7 +239,7 @@ impl Joined {
         if let Some(Completion { status, .. }) = completion {
             progress.shared.status = status;
         }
-        let event = &mut Event { now, transport: Transport::new(launch), ready };
+        let event = &mut Event { now, transport: Transport::new(&launch), ready };
         for (number, group) in (0..).zip(&mut progress.thread_groups) {
             progress.shared.advance(group, number, event);
         }

@@ -40,7 +40,7 @@ impl Progress {
         launch: Launch<'_>,
         ready: &mut Vec<ReadyMessage>,
     ) {
-        let transport = Transport::new(launch);
+        let transport = Transport::new(&launch);
         let address = transport.address_of(completion.id);
         let group = &self.thread_groups[address.connection.number as usize];
         let is_own = |leg: &Leg| leg.first_id == address.first_id;
