@@ -106,7 +106,7 @@ impl HandOver {
         for (host, outcome) in arrived {
             if let Ok(index) = self.hosts.binary_search_by_key(&host, |it| it.runner.host()) {
                 let event = OutOfBandEvent::UnitEnded(outcome);
-                self.hosts[index].runner.add_event(self.now, &event);
+                self.hosts[index].runner.add_event(self.now, event);
             }
         }
     }

@@ -81,7 +81,7 @@ impl Host {
 
     /// Takes an out-of-band event that is due `at` this time.
     #[inline(always)]
-    pub fn add_event(&mut self, at: Time, event: &OutOfBandEvent) {
+    pub fn add_event(&mut self, at: Time, event: OutOfBandEvent) {
         self.runner.add_event(at, event);
         self.nic.advance_host_timer(at);
     }
@@ -208,6 +208,7 @@ impl Host {
         for message in self.runner.take_due() {
             self.nic.post(message, cx);
         }
+        self.runner.free_room_of_burst();
     }
 
     /// Lets the workload act on all that has happened, and sets the timer for its next step.
@@ -231,7 +232,7 @@ impl Device for Host {
             }
             Frame::Pfc(frame) => self.nic.receive_pfc(port, *frame, cx),
             Frame::Control(control) => self.nic.receive_control(port, &control, cx),
-            Frame::OutOfBand(event) => self.add_event(cx.now, &event),
+            Frame::OutOfBand(event) => self.add_event(cx.now, *event),
         }
     }
 

@@ -162,10 +162,10 @@ impl Node {
     /// # Panics
     /// If this node is a switch.
     #[inline(always)]
-    pub fn receive_event(&mut self, fabric: &Fabric, event: &HostEvent) {
+    pub fn receive_event(&mut self, fabric: &Fabric, event: HostEvent) {
         self.build(fabric);
         let AnyDevice::Host(host) = &mut self.device else { panic!("only hosts have workloads") };
-        host.add_event(event.at, &event.event);
+        host.add_event(event.at, event.event);
     }
 
     /// Returns this node's id.

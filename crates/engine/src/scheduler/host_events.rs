@@ -23,19 +23,18 @@ impl Scheduler<'_> {
     /// Delivers or exports all the `events`. No host of this partition has passed `until`.
     #[inline(always)]
     pub(super) fn deliver_events(&mut self, events: &mut Vec<HostEvent>, until: Time) {
-        for event in &*events {
+        for event in events.drain(..) {
             assert!(event.at >= until, "an event came too late for its window");
             let number = self.outbox.inboxes.number_of(event.host);
             self.outbox.inboxes.schedule(number, event.at);
             match self.slots.get_mut(number) {
-                None => self.exported_events.push(event.clone()),
-                Some(slot) if slot.has_failed => slot.heap.push(event.clone().into()),
+                None => self.exported_events.push(event),
+                Some(slot) if slot.has_failed => slot.heap.push(event.into()),
                 Some(slot) => {
                     slot.events = slot.events.saturating_add(PACKETS_PER_EVENT);
                     slot.node.receive_event(self.fabric, event);
                 }
             }
         }
-        events.clear();
     }
 }

@@ -36,6 +36,9 @@ const MIN_EVENTS_TO_PREFETCH: usize = 3;
 /// The tables of a whole server must fit in a core's cache.
 const MAX_PREFETCHED_BYTES: usize = 32 * 1024;
 
+/// A runner keeps room for at most so many due messages between bursts.
+const MAX_IDLE_ROOM: usize = 128;
+
 /// The messages of this host that have ended, and of which its workload has not yet been told.
 type Endings = SmallVec<[Outcome; 1]>;
 
@@ -166,13 +169,13 @@ impl WorkloadRunner {
     /// If `arrival` is a frame of a link.
     pub fn receive(&mut self, arrival: Arrival) {
         let Frame::OutOfBand(event) = arrival.frame else { panic!("a workload has no links") };
-        self.add_event(arrival.at, &event);
+        self.add_event(arrival.at, *event);
     }
 
     /// Does as [`Self::receive`], for one of [`Outbox::events`].
     #[inline]
     pub fn receive_event(&mut self, event: HostEvent) {
-        self.add_event(event.at, &event.event);
+        self.add_event(event.at, event.event);
     }
 
     /// Tells the runner that all of a `message` to its host has arrived.
@@ -278,26 +281,35 @@ impl WorkloadRunner {
 /// those of its NIC.
 impl WorkloadRunner {
     #[inline(always)]
-    pub(crate) fn add_event(&mut self, at: Time, event: &OutOfBandEvent) {
+    pub(crate) fn add_event(&mut self, at: Time, event: OutOfBandEvent) {
         match event {
             OutOfBandEvent::Transfer(event) => {
                 let link = self.scale_up.as_mut().expect("only a domain's hosts get its events");
                 link.add_event(at, event);
                 self.scale_up_timer = self.scale_up_timer.min(at);
             }
-            OutOfBandEvent::UnitEnded(outcome) => self.ended_units.add((at, *outcome)),
+            OutOfBandEvent::UnitEnded(outcome) => self.ended_units.add((at, outcome)),
             event => self.add_other_event(at, event),
         }
     }
 
     #[inline(never)]
-    fn add_other_event(&mut self, at: Time, event: &OutOfBandEvent) {
-        self.out_of_band_events.add((at, event.clone()));
+    fn add_other_event(&mut self, at: Time, event: OutOfBandEvent) {
+        self.out_of_band_events.add((at, event));
     }
 
     #[inline]
     pub(crate) fn has_due(&self) -> bool {
         !self.due.is_empty()
+    }
+
+    /// Frees the room that a burst of due messages has taken. Every rank begins an all-to-all with thousands, and
+    /// the ranks can then use the same memory in turn.
+    #[inline]
+    pub(crate) fn free_room_of_burst(&mut self) {
+        if self.due.capacity() > MAX_IDLE_ROOM {
+            self.due.shrink_to_fit();
+        }
     }
 
     /// Applies the faults and repairs that are due in the host's scale-up domain.

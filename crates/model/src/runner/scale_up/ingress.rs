@@ -151,16 +151,16 @@ impl Ingress {
 
     /// Takes a sender's `event`, which is due `at` this time.
     #[inline(always)]
-    pub fn add_event(&mut self, at: Time, event: &TransferEvent) {
+    pub fn add_event(&mut self, at: Time, event: TransferEvent) {
         let (from, sequence) = (RemoteQp::new(event.from, event.qp), event.sequence);
-        let (step, id, bytes) = match &event.step {
+        let (step, id, bytes) = match event.step {
             TransferStep::Begin { trailer, bytes, is_tallied } => {
-                self.keep_subscribers((from, sequence, Step::Begin), trailer);
-                (if *is_tallied { Step::BeginTallied } else { Step::Begin }, trailer.id, *bytes)
+                self.keep_subscribers((from, sequence, Step::Begin), trailer.subscribers);
+                (if is_tallied { Step::BeginTallied } else { Step::Begin }, trailer.id, bytes)
             }
             TransferStep::Abandon { trailer, has_begun } => {
-                self.keep_subscribers((from, sequence, Step::Abandon), trailer);
-                let step = if *has_begun { Step::Abandon } else { Step::AbandonUnbegun };
+                self.keep_subscribers((from, sequence, Step::Abandon), trailer.subscribers);
+                let step = if has_begun { Step::Abandon } else { Step::AbandonUnbegun };
                 (step, trailer.id, Bytes::ZERO)
             }
             TransferStep::End => (Step::End, MessageId(0), Bytes::ZERO),
@@ -170,10 +170,10 @@ impl Ingress {
     }
 
     #[inline(always)]
-    fn keep_subscribers(&mut self, key: (RemoteQp, u64, Step), trailer: &MessageTrailer) {
-        if !trailer.subscribers.is_empty() {
+    fn keep_subscribers(&mut self, key: (RemoteQp, u64, Step), subscribers: Subscribers) {
+        if !subscribers.is_empty() {
             std::hint::cold_path();
-            self.subscribers.insert(key, trailer.subscribers.clone());
+            self.subscribers.insert(key, subscribers);
         }
     }
 

@@ -134,7 +134,7 @@ impl ScaleUpLink {
 
     /// Takes an `event` from another GPU, which is due `at` this time.
     #[inline(always)]
-    pub fn add_event(&mut self, at: Time, event: &TransferEvent) {
+    pub fn add_event(&mut self, at: Time, event: TransferEvent) {
         if let TransferStep::Ack(receipt) = event.step {
             let (from, sequence) = (RemoteQp::new(event.from, event.qp), event.sequence);
             self.egress.acks.add((at, Ack { from, sequence, receipt }));
