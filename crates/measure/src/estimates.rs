@@ -243,7 +243,7 @@ mod tests {
     #[test]
     fn the_interval_of_the_whole_run_reaches_as_far_as_that_of_a_load_that_had_no_window() {
         let width = Width::of((Engine::Fluid, Metric::ReadP99), (0.0, 0.0), None).unwrap();
-        let [low, high] = interval(Some(Estimation::default()));
+        let [low, high] = interval(Some(Estimation { hosts: 16, ..Estimation::default() }));
         assert!(low == 9.0 && high > 11.0);
         assert!((high / 8.0 - (width.usual * width.reach).exp()).abs() < 1e-9);
     }
@@ -251,5 +251,12 @@ mod tests {
     #[test]
     fn an_estimate_whose_gaps_were_not_recorded_has_no_bounds() {
         assert_eq!(interval(None), [0.0, f64::INFINITY]);
+    }
+
+    #[test]
+    fn an_estimate_of_the_model_whose_errors_were_not_measured_has_no_bounds() {
+        let stored = r#"{ "step_ns": 5000, "step_bytes": 1, "gaps": [
+            { "reason": "a wait", "effects": ["better"], "load": "burst" }] }"#;
+        assert_eq!(interval(Some(serde_json::from_str(stored).unwrap())), [0.0, f64::INFINITY]);
     }
 }

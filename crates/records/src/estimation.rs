@@ -52,7 +52,7 @@ pub struct Gap {
     /// The only tags whose figures it affects, besides those of the whole run. If there are none, it affects all.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub tags: Vec<String>,
-    /// In the runs of commit 8e71031c, this takes the place of `tags`. It stands for all the tags of its job too.
+    /// In the runs of commit 8e71031c, this takes the place of `tags`. It is kept only so that saving such a run loses nothing.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub load: Option<String>,
 }
@@ -99,6 +99,12 @@ pub enum Effect {
 }
 
 impl Estimation {
+    /// Returns whether the model whose errors were measured has made the estimate. That of commit 8e71031c, which did not
+    /// record `hosts`, could be wrong many times over without noting a gap, so no interval is known to hold for it.
+    pub fn has_measured_errors(&self) -> bool {
+        self.hosts > 0
+    }
+
     /// Returns by how much the [stalls](Effect::Stall) of any load can be longer than in the fluid model, even with
     /// very bad luck. An expected cost must allow for that.
     pub fn longest_stall_ns(&self) -> u64 {

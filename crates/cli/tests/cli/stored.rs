@@ -63,6 +63,20 @@ fn stored_estimates_are_checked_explained_and_judged() {
 }
 
 #[test]
+fn no_mark_of_a_stored_estimate_of_the_earlier_model_is_sure() {
+    let test_dir = unpacked("8e71031c");
+    for engine in ["fluid", "sampled"] {
+        test_dir.call(&format!("report {engine}")).exits(0).prints("an earlier version made");
+        let verdict = fs::read_to_string(test_dir.path(&format!("{engine}/verdict.json"))).unwrap();
+        assert!(!verdict.contains("Intervals hold"), "{verdict}");
+        let verdict: serde_json::Value = serde_json::from_str(&verdict).unwrap();
+        let requirements = verdict["standings"][0]["requirements"].as_array().unwrap();
+        assert!(!requirements.is_empty());
+        assert!(requirements.iter().all(|it| it["mark"] == "unsure"), "{requirements:?}");
+    }
+}
+
+#[test]
 fn the_messages_of_each_release_are_exported_as_it_exported_them() {
     for commit in COMMITS {
         let test_dir = unpacked(commit);

@@ -17,7 +17,7 @@ const MANY_OPERATIONS: u64 = 400;
 const WORST_LUCK: f64 = 2.0;
 
 const OF_EARLIER_VERSION: &str =
-    "an earlier version made the estimate, and did not record what it left out";
+    "an earlier version made the estimate, and did not record all that it left out";
 
 /// Returns the interval with these `ends`, widened by every gap of the `run` that can move its figure.
 /// `unlucky` is that figure, if [luck](Effect::Luck) can have moved it.
@@ -25,11 +25,12 @@ pub(super) fn widen<'a>(
     mut ends: [f64; 2],
     unlucky: Option<f64>,
     key: &MetricKey,
-    source: &Provenance,
+    source: &mut Provenance,
     figures: &Metrics,
     run: &'a Summary,
 ) -> Interval<'a> {
-    let Some(estimation) = &run.estimation else {
+    let Some(estimation) = run.estimation.as_ref().filter(|it| it.has_measured_errors()) else {
+        source.confidence = None;
         return Interval { ends: [0.0, f64::INFINITY], reason: Some(OF_EARLIER_VERSION) };
     };
     let mut reason = None;
@@ -68,9 +69,6 @@ pub(super) fn widen<'a>(
 fn affects(gap: &Gap, key: &MetricKey, run: &Summary) -> bool {
     let has_reads = |load: &Load| load.kind == LoadKind::Reads && gap.tags.contains(&load.tag);
     match (&key.load, key.metric) {
-        (Some(tag), _) if let Some(load) = &gap.load => {
-            tag == load || are_of_one_job([tag, load], run)
-        }
         _ if gap.tags.is_empty() => true,
         (Some(tag), _) => gap.tags.contains(tag),
         (None, Metric::ReadP50 | Metric::ReadP99 | Metric::ReadMax) => {
@@ -78,16 +76,6 @@ fn affects(gap: &Gap, key: &MetricKey, run: &Summary) -> bool {
         }
         (None, _) => true,
     }
-}
-
-/// Returns whether both `tags` are of one job or its traffic, all kinds of which wait for each other.
-fn are_of_one_job(tags: [&String; 2], run: &Summary) -> bool {
-    run.loads.iter().any(|load| match &load.kind {
-        LoadKind::Job { tags: own, .. } => {
-            tags.iter().all(|&it| *it == load.tag || own.contains(it))
-        }
-        _ => false,
-    })
 }
 
 /// Returns whether a `metric` counts the events that an `effect` allows.
@@ -275,20 +263,4 @@ fn least_bus_bytes<'a>(loads: impl Iterator<Item = &'a Load>) -> Option<f64> {
         _ => None,
     });
     sizes.into_grouping_map().reduce(|a, _, b| a.max(b)).into_values().reduce(f64::min)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_stored_gap_of_one_load_leaves_the_other_loads_alone() {
-        let stored = r#"{ "reason": "a wait", "effects": ["worse"], "load": "cache" }"#;
-        let gap: Gap = serde_json::from_str(stored).unwrap();
-        let affected = [Some("cache"), Some("loader"), None].map(|tag| {
-            let key = MetricKey { load: tag.map(str::to_owned), metric: Metric::ReadP99 };
-            affects(&gap, &key, &Summary::default())
-        });
-        assert_eq!(affected, [true, false, true]);
-    }
 }
