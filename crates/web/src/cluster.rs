@@ -1,6 +1,6 @@
 //! A cluster's runs, through its API.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -132,14 +132,16 @@ fn headline_of(outline: &BatchManifest, outcomes: &[Outcome]) -> Option<Headline
                 measured.iter().map(|run| RunResult { has_auto_seeds, ..run.result() }),
             );
             let verdict = Verdict::of_planned(&results, &first.requirements, planned(outline));
-            // Each look of `--seeds auto` is a sweep, which a later one with more seeds may overturn.
-            let seeds = (verdict.seeds.len() > 1)
-                .then(|| format!(" That is on {}.", name_seeds(&verdict.seeds)));
-            Some(Headline {
-                text: verdict.headline() + &seeds.unwrap_or_default(),
-                requirements: verdict.scope.requirements,
-                best_run: None,
-            })
+            let seeds = Vec::from_iter(BTreeSet::from_iter(results.iter().map(|run| run.seed)));
+            // Each look of `--seeds auto` is a sweep. It gives no answer if a later one may overturn that.
+            let text = if measured.len() == outcomes.len() && verdict.needs_more_seeds() {
+                format!("No verdict on {}: `--seeds auto` needs more.", name_seeds(&seeds))
+            } else if seeds.len() > 1 {
+                format!("{} That is on {}.", verdict.headline(), name_seeds(&seeds))
+            } else {
+                verdict.headline()
+            };
+            Some(Headline { text, requirements: verdict.scope.requirements, best_run: None })
         }
         _ => {
             let page = Table { manifest: outline, outcomes }.page();

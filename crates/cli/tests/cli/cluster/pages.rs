@@ -175,6 +175,12 @@ fn a_clusters_last_verdict_on_automatic_seeds_has_all_of_them() {
     let file = ClusterFile::read(&cluster.test_dir.path("c/cluster.toml")).unwrap();
     let site = Site::at(&file.servers[0], &file.token);
     wait_for("the verdict", || site.get("/").contains("That is on seeds 1 to 15.").then_some(()));
+    // The earlier looks stay in the list, without answers of their own.
+    let has_looks = |page: &String| {
+        ["5", "10"].iter().all(|last| page.contains(&format!("No verdict on seeds 1 to {last}:")))
+    };
+    let page = wait_for("the earlier looks", || Some(site.get("/")).filter(has_looks));
+    assert_eq!(page.matches("That is on seeds").count(), 1, "{page}");
 }
 
 fn newest_sweep(cluster: &Cluster) -> String {
