@@ -29,10 +29,11 @@ impl User {
         Some(Self { test_dir: TestDir::with_scenario(INCAST), slurm: Slurm::start() })
     }
 
+    /// This user's profile has a filter for `squeue`, which must hide no worker from the command.
     fn call(&self, args: &str) -> Ended {
-        self.test_dir
-            .start_under(&format!("env SLURM_CONF={}", self.slurm.conf().display()), args)
-            .wait()
+        let conf = self.slurm.conf();
+        let env = format!("env SQUEUE_PARTITION=another SLURM_CONF={}", conf.display());
+        self.test_dir.start_under(&env, args).wait()
     }
 
     /// Waits until there is a task for each of these counts of restarts, and its worker has joined.
