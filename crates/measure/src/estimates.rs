@@ -90,7 +90,7 @@ fn before_gaps(
 ) -> ([f64; 2], Option<f64>) {
     let Subject { fluid, run, .. } = subject;
     if !run.seams().is_empty() {
-        return (seams::interval(subject, run.seams(), source), None);
+        return seams::interval(subject, run.seams(), source);
     }
     let figure = sampled.map_or(fluid, |it| it.figure);
     source.basis = if sampled.is_some() { Engine::Sampled } else { Engine::Fluid };

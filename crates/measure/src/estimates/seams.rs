@@ -24,8 +24,13 @@ pub fn offset_at_full_coverage(metric: Metric) -> f64 {
     if matches!(metric.unit(), Unit::Share | Unit::Index) { 1.0 } else { 0.0 }
 }
 
-/// Returns the interval of a figure, and notes in its `source` what that rests on.
-pub(super) fn interval(subject: Subject<'_>, seams: &[Seam], source: &mut Provenance) -> [f64; 2] {
+/// Returns the interval of a figure, and notes in its `source` what that rests on. It also returns the figure, if the interval does
+/// not yet allow for the luck of single messages.
+pub(super) fn interval(
+    subject: Subject<'_>,
+    seams: &[Seam],
+    source: &mut Provenance,
+) -> ([f64; 2], Option<f64>) {
     use Metric::*;
     let Subject { metric, fluid: figure, run, .. } = subject;
     (source.basis, source.evidence, source.confidence) = (Engine::Sampled, None, None);
@@ -33,17 +38,17 @@ pub(super) fn interval(subject: Subject<'_>, seams: &[Seam], source: &mut Proven
         // What only one span has had, and not from the start of the run, may be luck or an inherited error.
         let places = Vec::from_iter(seams.iter().positions(|it| events(it) > 0));
         match places[..] {
-            [] => return [figure; 2],
+            [] => return ([figure; 2], None),
             _ if matches!(metric, PausedShare | PausedShareMax) => {}
-            [only] if only > 0 => return [0.0, f64::INFINITY],
-            _ if figure == 0.0 => return [0.0, f64::INFINITY],
+            [only] if only > 0 => return ([0.0, f64::INFINITY], None),
+            _ if figure == 0.0 => return ([0.0, f64::INFINITY], None),
             _ => {}
         }
     }
     match metric {
         // A run in which a message fails or the fabric locks has no spans.
-        Undelivered | Deadlocks => return [figure; 2],
-        _ if subject.is_percentile_of_slices() => return [0.0, f64::INFINITY],
+        Undelivered | Deadlocks => return ([figure; 2], None),
+        _ if subject.is_percentile_of_slices() => return ([0.0, f64::INFINITY], None),
         _ => {}
     }
     let (drifts, offset) = (drifts(subject, seams), offset_at_full_coverage(metric));
@@ -70,7 +75,8 @@ pub(super) fn interval(subject: Subject<'_>, seams: &[Seam], source: &mut Proven
     let [low, high] =
         width.map_or([0.0, f64::INFINITY], |it| evidence.ends(it).map(|end| end - offset));
     let is_at_most_one = matches!(metric, PausedShare | PausedShareMax | Fairness | FairnessMin);
-    [low.max(0.0), if is_at_most_one { high.min(figure.max(1.0)) } else { high }]
+    let high = if is_at_most_one { high.min(figure.max(1.0)) } else { high };
+    ([low.max(0.0), high], width.is_none_or(Width::is_for_any_run).then_some(figure))
 }
 
 /// If a figure of this `metric` is zero without some kind of event, returns what tells whether a span had any.

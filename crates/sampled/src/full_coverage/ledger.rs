@@ -272,6 +272,10 @@ impl<'a> Ledger<'a> {
         pairs
     }
 
+    pub fn has_drops(&self) -> bool {
+        !self.with_drops.is_empty()
+    }
+
     /// Returns how far the oldest message has arrived on each QP in this `state` that may lack a dropped packet.
     pub fn possible_losses(&self, state: &HandOver) -> FxHashSet<(NodeId, MessageId, u64)> {
         let qps = state.hosts.iter().flat_map(|it| it.qps.iter().map(|qp| (it.runner.host(), qp)));

@@ -26,6 +26,10 @@ use crate::span::Span;
 use crate::task::Replay;
 use crate::window::{WindowResult, after_warm_up, broken_promises, kept, scratch_folder};
 
+/// Packets that have lost nothing wait for no timeout, and may take so many times as long to catch up. Among the many QPs of a large
+/// fabric, one is often cut to a small part of its rate in the fluid model.
+const PATIENCE_WITHOUT_DROPS: u64 = 10;
+
 /// Each look at whether they have caught up comes this much later than the one before.
 const GROWTH_OF_STEPS: f64 = 1.25;
 
@@ -215,7 +219,6 @@ impl Packets<'_> {
         losses: &FxHashSet<(NodeId, MessageId, u64)>,
     ) -> Result<Option<Progress>, Error> {
         let Bounds { next, overlap, .. } = self.bounds;
-        let latest = fluid.progress.now + overlap * MAX_OVERLAPS_APART;
         let mut step = overlap;
         while !self.ledger.has_failure {
             let state = window.state();
@@ -227,6 +230,8 @@ impl Packets<'_> {
             if may_end && fluid.is_matched_by(&self.ledger, &progress, self.fabric) {
                 return Ok(Some(progress));
             }
+            let patience = if self.ledger.has_drops() { 1 } else { PATIENCE_WITHOUT_DROPS };
+            let latest = fluid.progress.now + overlap * (MAX_OVERLAPS_APART * patience);
             if window.is_drained() || now >= latest.min(self.fabric.settings.stop_time()) {
                 break;
             }

@@ -122,7 +122,8 @@ pub(crate) fn at_full_coverage(
         estimation.possible_timeout_ns = faults::find(evidence, &mut gaps).as_nanos();
         gaps.0.retain(|it| it.effects != ANY_SPEED);
     }
-    // Spans draw other bit errors than a packet run does.
+    // Spans draw other marks and other bit errors than a packet run does.
+    cuts::find(fabric, evidence.usage, &mut gaps);
     let mut of_bit_errors = Gaps::default();
     faults::bit_errors(evidence, &mut of_bit_errors);
     gaps.0.retain(|it| !of_bit_errors.0.contains(it));

@@ -13,7 +13,7 @@ use fabric_model::record::{Event, OperationRecord, Record};
 use fabric_model::units::Time;
 use fabric_model::workload::LoadKind;
 use fabric_model::workload::job::{Replay, Timing};
-use fabric_records::{Engine, Summary};
+use fabric_records::{Effect, Engine, Summary};
 use fabric_sampled::{Error, Sample, WindowExecutor, WindowTask};
 
 use crate::experiment;
@@ -96,7 +96,9 @@ fn gaps_of_the_fluid_model_close_unless_a_drift_could_fill_a_queue() {
         let [fluid, full] =
             [&["engine=fluid"][..], &FULL].map(|it| run(&[&sets, it].concat(), &Means::default()));
         assert!(fluid.summary.estimation.unwrap().gaps.len() > open);
-        let gaps = full.summary.estimation.unwrap().gaps;
+        let mut gaps = full.summary.estimation.unwrap().gaps;
+        let of_luck = gaps.extract_if(.., |it| matches!(it.effects[..], [Effect::Luck { .. }]));
+        assert_eq!(of_luck.count(), 1);
         assert_eq!(gaps.len(), open, "{gaps:?}");
         assert!(gaps.iter().all(|it| it.reason.contains("switch.queue_limit")), "{gaps:?}");
         let overflow = full.sources[&Metric::Overflow.into()].interval.unwrap().map(|it| it.0);
@@ -349,4 +351,27 @@ fn a_timeout_that_both_engines_have_is_not_cut_by_a_hand_over() {
     for metric in [Metric::ReadMax, Metric::Drops] {
         assert_eq!(full.metrics.get(metric), packets.metrics.get(metric), "{metric}");
     }
+}
+
+/// Few packets are marked, and a QP that gets a CNP takes tens of milliseconds to recover.
+const RARE_CUTS: &str = "topology = { kind = 'star', hosts = 8, rate = '100Gbps' }
+    background = [{ hosts = 'all', load = 0.1, duration = '6ms', bytes = '500kB' }]
+    scheme.dcqcn = { rate_on_first_cnp = '100Mbps', clamp_target = true, hyper_increase = '5Mbps' }
+    span = '1ms'";
+
+#[test]
+fn an_interval_allows_for_a_mark_that_no_span_drew() {
+    let [packets, full] = both_of(RARE_CUTS, &["seed=4"]);
+    let [exact, figure] = [&packets, &full].map(|it| it.metrics.get(Metric::LastDelivery).unwrap());
+    assert!(exact > 2.0 * figure, "{figure} for {exact}");
+    assert!(interval(&full, Metric::LastDelivery)[1] >= exact);
+}
+
+#[test]
+fn a_span_waits_for_a_qp_that_is_slow_and_has_lost_nothing() {
+    let [packets, full] = both_of(RARE_CUTS, &["seed=3"]);
+    let drifts = full.summary.seams().iter().flat_map(|it| it.drifts.values());
+    let slowest = drifts.map(|it| it.packets_ns.saturating_sub(it.fluid_ns)).max();
+    assert!(slowest > Some(10_000_000), "{:?}", full.summary.seams());
+    assert_eq!(full.summary.messages, packets.summary.messages);
 }
