@@ -40,7 +40,7 @@ pub fn check(dir: &Path) -> Outcome {
             .map(|wanted| statuses.iter().filter(|&&status| status == wanted).count());
     let estimated = match statuses.iter().filter(|&&it| it == CheckStatus::Estimated).count() {
         0 => String::new(),
-        count => format!(" {count} had too few packets to show them all,"),
+        count => format!(" {count} broke none as far as an estimate shows,"),
     };
     print_line(format_args!(
         "Runs: {kept} kept every promise, {broken} did not,{estimated} {incomplete} incomplete, \

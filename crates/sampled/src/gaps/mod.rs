@@ -128,16 +128,20 @@ pub(crate) fn at_full_coverage(
     faults::bit_errors(evidence, &mut of_bit_errors);
     gaps.0.retain(|it| !of_bit_errors.0.contains(it));
     gaps.0.append(&mut of_bit_errors.0);
-    let is_unseen = |effect: &Effect| match effect {
-        Effect::Overflow => seams.iter().all(|it| it.overflow == 0),
+    let stays_open = |effect: &Effect| match effect {
         Effect::Pauses => seams.iter().all(|it| it.longest_pause_ns == 0),
         Effect::Trims => seams.iter().all(|it| it.trimmed_packets == 0),
-        Effect::Deadlocks => true,
+        // Spans lose other packets than a packet run does, and the loss of a QP's last one costs a timeout.
+        Effect::Overflow | Effect::Deadlocks => true,
         _ => false,
     };
     let mut of_buffers = Gaps::default();
     buffers::find(fabric, evidence.usage, &mut of_buffers);
-    gaps.0.extend(of_buffers.0.into_iter().filter(|gap| gap.effects.iter().any(is_unseen)));
+    let has_overflow = seams.iter().any(|it| it.overflow > 0);
+    for mut gap in of_buffers.0.into_iter().filter(|gap| gap.effects.iter().any(stays_open)) {
+        gap.effects.retain(|&it| it != Effect::Overflow || !has_overflow);
+        gaps.0.push(gap);
+    }
     add_time_limit(evidence, &mut gaps);
     Estimation { gaps: gaps.0, ..estimation }
 }

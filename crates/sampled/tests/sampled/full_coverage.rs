@@ -375,3 +375,38 @@ fn a_span_waits_for_a_qp_that_is_slow_and_has_lost_nothing() {
     assert!(slowest > Some(10_000_000), "{:?}", full.summary.seams());
     assert_eq!(full.summary.messages, packets.summary.messages);
 }
+
+/// Eight ranks write a checkpoint to one host, whose queue drops some of their first packets.
+fn lossy_checkpoint(scheme: &str, start: &str, sets: &[&str]) -> Outcome {
+    let text = format!(
+        "topology = {{ kind = 'star', hosts = 16, rate = '100Gbps' }}
+        jobs = [{{ ranks = '0-7', iterations = 1, start = '{start}', compute = {{ forward = '10us' }}, \
+            model = {{ parameters = 1e6, layers = 1, hidden = 256, sequence = 256 }}, \
+            checkpoint = {{ blocking = true, bytes = '32MB' }} }}]
+        background = [{{ hosts = '10-13', load = 0.05, duration = '3ms', bytes = '64kB' }}]
+        storage.hosts = 1
+        switch.queue_limit = '100kB'
+        priorities.lossless = []
+        nic.recovery = 'go-back-n'
+        span = '1ms'"
+    );
+    run_under(scheme, &text, sets)
+}
+
+#[test]
+fn a_timeout_of_packets_counts_although_other_qps_make_up_its_bytes() {
+    let [packets, fluid, full] = [&[][..], &["engine=fluid"], &FULL[..2]]
+        .map(|it| lossy_checkpoint("hpcc", "0s", it).metrics.get(Metric::WriteMax).unwrap());
+    assert!(packets > 10.0 * fluid, "{packets} and {fluid}");
+    assert_eq!(full, packets);
+}
+
+#[test]
+fn an_interval_allows_for_a_timeout_that_other_losses_would_cost() {
+    let packets = lossy_checkpoint("dctcp", "3ms", &["seed=3", "switch.latency=701ns"]);
+    let full = lossy_checkpoint("dctcp", "3ms", &[&FULL[..2], &["seed=3"]].concat());
+    let [exact, figure] = [&packets, &full].map(|it| it.metrics.get(Metric::WriteMax).unwrap());
+    assert!(exact > 10.0 * figure, "{figure} for {exact}");
+    assert!(interval(&full, Metric::WriteMax)[1] >= exact);
+    assert!(interval(&full, Metric::Overflow)[0] > 0.0);
+}
