@@ -17,6 +17,7 @@ No result or message was lost, doubled or changed. Two wrong answers showed, and
 | `moves`, `processes`, `scenarios` | 155003 | 36, 38, the scenarios' own | 39 kept, none broken |
 | `engines`, `studies` | 155004 | 53, 85 | 37 kept, none broken |
 | The audit: `live`, `moves`, `twin`, `interruptions`, `survivor` | 155005 | 94 | 40 checks kept, none broken |
+| Its other eleven parts | 155006 | 238, and the scenarios' own | 65 kept, none broken. The two runs together tried all 70 checks |
 | The hostile campaign, 15 seeds each of styles 0, 1, 3, 12, 14, 16, 19 and 23 | From 155000 | 2,204, in 113 scenarios | No violation. Seed 3155006, which has faults, has messages that beat `ideal_ns`, as the manual allows |
 | The estimates' campaign | 1550001 to 1550040 | | 0 of 45 fluid and 0 of 938 sampled sure marks were contradicted |
 | The same with `max_exact_work = 0` | 1550101 to 1550160 | | 0 of 87, and 0 of 761 |
