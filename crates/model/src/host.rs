@@ -230,7 +230,7 @@ impl Device for Host {
                 self.nic.receive_packet(port, packet, cx);
                 self.end_event(cx);
             }
-            Frame::Pfc(frame) => self.nic.receive_pfc(port, *frame, cx),
+            Frame::Pfc(frame) => self.nic.receive_pfc(port, frame, cx),
             Frame::Control(control) => self.nic.receive_control(port, &control, cx),
             Frame::OutOfBand(event) => self.add_event(cx.now, *event),
         }

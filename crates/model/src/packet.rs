@@ -24,12 +24,11 @@ pub struct Arrival {
     pub(crate) frame: Frame,
 }
 
-/// The contents of an [`Arrival`]. Every variant is boxed, so that a `Frame` is two words and is
-/// passed in registers.
+/// The contents of an [`Arrival`]. The large ones are boxed, so that a `Frame` is two words.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Frame {
     Packet(Box<Packet>),
-    Pfc(Box<PfcFrame>),
+    Pfc(PfcFrame),
     Control(Box<Control>),
     OutOfBand(Box<OutOfBandEvent>),
 }
@@ -302,7 +301,7 @@ impl Arrival {
     /// testing code that transports arrivals.
     pub fn empty_pfc(at: Time, node: NodeId, port: PortId) -> Self {
         let frame = PfcFrame::default();
-        Self { at, node, port, frame: Frame::Pfc(Box::new(frame)) }
+        Self { at, node, port, frame: Frame::Pfc(frame) }
     }
 
     /// Whether this is a PFC frame, which bypasses the pipelines and so may overtake other frames.

@@ -44,7 +44,7 @@ impl<'a> SwitchTester<'a> {
             dropped: 0,
         };
         let xoff = PfcFrame { pause: PrioritySet::only(Priority::ROCE), ..PfcFrame::default() };
-        tester.deliver(egress, Frame::Pfc(Box::new(xoff)), fabric.settings.pfc.reaction);
+        tester.deliver(egress, Frame::Pfc(xoff), fabric.settings.pfc.reaction);
         tester
     }
 
@@ -80,7 +80,7 @@ impl<'a> SwitchTester<'a> {
     /// or `None` if the queue empties and no XON has come.
     pub fn drain_until_xon(&mut self, ingress: PortId) -> Option<u64> {
         let xon = PfcFrame { resume: PrioritySet::only(Priority::ROCE), ..PfcFrame::default() };
-        self.deliver(self.egress, Frame::Pfc(Box::new(xon)), Duration::ZERO);
+        self.deliver(self.egress, Frame::Pfc(xon), Duration::ZERO);
         while self.is_pausing(ingress) {
             if self.switch.progress(self.fabric).buffered == Bytes::ZERO
                 || self.switch.next_timer() == Time::NEVER

@@ -254,7 +254,7 @@ pub fn resume() -> Frame {
 
 pub fn pfc(pause: &[Priority], resume: &[Priority]) -> Frame {
     let (pause, resume) = (pause.to_vec().into(), resume.to_vec().into());
-    Frame::Pfc(Box::new(PfcFrame { pause, resume }))
+    Frame::Pfc(PfcFrame { pause, resume })
 }
 
 pub fn control(control: Control) -> Frame {

@@ -23,13 +23,16 @@ impl Port {
             };
             let needed = from + length(cx.fabric.link_slowed_to(shares, cx.node, self.cold.id));
             // A longer wait may meet a slower rate.
-            if needed <= until
-                || (self.cold.rate_changes.is_empty() && self.cold.peer_rate_changes.is_empty())
-            {
+            if needed <= until || self.has_nominal_rates() {
                 return needed;
             }
             until = needed;
         }
+    }
+
+    /// Whether both ends of the link send at its cable's rate throughout the run.
+    pub(super) fn has_nominal_rates(&self) -> bool {
+        self.cold.rate_changes.is_empty() && self.cold.peer_rate_changes.is_empty()
     }
 
     /// Returns by when a healthy peer has answered a PFC probe that was queued at `from`.

@@ -143,6 +143,7 @@ impl Port {
                 rate_changes,
                 peer_rate_changes,
                 has_host,
+                pfc: pfc::State::new(back.peer, id, fabric),
                 cbfc: cbfc::Cbfc::new(back.peer, id, fabric).map(Box::new),
                 ..ColdState::default()
             }),

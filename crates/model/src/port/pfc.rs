@@ -10,9 +10,11 @@ use super::Port;
 use super::by_priority::{ByPriority, Initial};
 use super::timer::{Action, PfcTimer, WatchdogRequest};
 use crate::context::Context;
-use crate::ids::{Priority, PrioritySet};
+use crate::fabric::Fabric;
+use crate::ids::{NodeId, PortId, Priority, PrioritySet};
 use crate::packet::{Frame, PfcFrame};
 use crate::record::{Event, PauseUnderWay, PriorityTotals};
+use crate::settings::SharesOfRate;
 use crate::timer_queue::TimerQueue;
 use crate::units::{Duration, Time};
 
@@ -24,6 +26,22 @@ pub(super) struct State {
     pub pauses: ByPriority<Pauses>,
     pub total_paused: Duration,
     pub pause_frames_sent: u64,
+    times: Times,
+}
+
+/// The times of PFC on one link. Under heavy pauses a link has a PFC frame for each packet, so they are worked out once.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+struct Times {
+    /// From when this port has serialised a PFC frame until the peer is given it.
+    delay: Duration,
+    /// How much later than a PFC frame from the peer a packet arrives that was serialised at the same time.
+    lead: Duration,
+    /// From when this port is given a PFC frame until it obeys it.
+    reaction: Duration,
+    /// How long after its own XOFF this port repeats it, if pauses expire.
+    refresh: Duration,
+    /// How long the peer's XOFF holds, if pauses expire and the link has its nominal rates.
+    hold: Duration,
 }
 
 /// The PFC state of one priority of a port.
@@ -59,6 +77,22 @@ impl Initial for Pauses {
 }
 
 impl State {
+    /// Returns the state of a `port` of `node` that has had no pause.
+    pub fn new(node: NodeId, port: PortId, fabric: &Fabric) -> Self {
+        let (latency, pfc) = (fabric.latency(), &fabric.settings.pfc);
+        let outgoing = fabric.topology.outgoing(node, port);
+        let incoming = outgoing.reversed();
+        let nominal = fabric.link_slowed_to(SharesOfRate { sender: 1.0, receiver: 1.0 }, node, port);
+        let times = Times {
+            delay: latency.fixed_for_pfc(outgoing),
+            lead: latency.fixed(incoming) - latency.fixed_for_pfc(incoming),
+            reaction: pfc.reaction - latency.pfc_reaction_on_link(incoming),
+            refresh: pfc.hold_time(outgoing.cable.rate.byte_time()).unwrap_or_default().scaled(0.5),
+            hold: nominal.pause_hold_time().unwrap_or_default(),
+        };
+        Self { times, ..Self::default() }
+    }
+
     /// Adds the counters of PFC to the totals of `all` priorities.
     pub fn complete(&self, all: &mut Vec<PriorityTotals>) {
         for priority in PrioritySet::ALL.iter() {
@@ -136,17 +170,16 @@ impl Port {
         for priority in pfc_to_send.iter() {
             self.cold.pfc.pauses[priority].pfc_frames_sent += 1;
         }
-        if let Some(hold) = cx.fabric.settings.pfc.hold_time(self.cold.byte_time) {
+        if cx.fabric.settings.pfc.expires {
             for priority in frame.pause.iter() {
-                let at = cx.now + hold.scaled(0.5);
+                let at = cx.now + self.cold.pfc.times.refresh;
                 self.cold.pfc.pauses[priority].refresh_at = at;
                 self.set_timer(at, priority, Action::Refresh, timers);
             }
         }
         self.note_pfc_sent(frame, timers, cx);
-        let link = cx.fabric.topology.outgoing(cx.node, self.cold.id);
-        let delay = cx.fabric.latency().fixed_for_pfc(link);
-        self.put_on_link(cx.fabric.settings.packet.pause, Frame::Pfc(Box::new(frame)), delay, cx);
+        let delay = self.cold.pfc.times.delay;
+        self.put_on_link(cx.fabric.settings.packet.pause, Frame::Pfc(frame), delay, cx);
     }
 
     /// Receives a PFC frame from the peer, and sets a timer to obey it after the PFC reaction time.
@@ -159,13 +192,12 @@ impl Port {
         timers: &mut TimerQueue<PfcTimer>,
         cx: &Context<'_>,
     ) {
-        let (latency, link) =
-            (cx.fabric.latency(), cx.fabric.topology.incoming(cx.node, self.cold.id));
+        let Times { lead, reaction, .. } = self.cold.pfc.times;
         // `intact_from` is in terms of packets, so ask when one sent with this frame would arrive.
-        if !self.is_arrival_intact(cx.now + (latency.fixed(link) - latency.fixed_for_pfc(link))) {
+        if !self.is_arrival_intact(cx.now + lead) {
             return;
         }
-        let at = cx.now + (cx.fabric.settings.pfc.reaction - latency.pfc_reaction_on_link(link));
+        let at = cx.now + reaction;
         for (priorities, action) in [(frame.pause, Action::Xoff), (frame.resume, Action::Xon)] {
             for priority in priorities.iter() {
                 self.cold.pfc.pauses[priority].pfc_frames_received += 1;
@@ -244,7 +276,10 @@ impl Port {
     ) {
         self.stop(priority, timers, cx);
         if cx.fabric.settings.pfc.expires {
-            let at = self.deadline(cx.now, |link| link.pause_hold_time().unwrap_or_default(), cx);
+            let at = match self.has_nominal_rates() {
+                true => cx.now + self.cold.pfc.times.hold,
+                false => self.deadline(cx.now, |it| it.pause_hold_time().unwrap_or_default(), cx),
+            };
             self.cold.pfc.pauses[priority].expires_at = at;
             self.set_timer(at, priority, Action::Expire, timers);
         }
@@ -306,7 +341,6 @@ impl Port {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ids::{NodeId, PortId};
     use crate::schemes::AnyScheme;
     use crate::settings::Settings;
     use crate::topology::{Link, LinkProperties, Topology};

@@ -226,7 +226,7 @@ impl Device for Switch {
         match frame {
             Frame::Packet(packet) => self.forward(port, packet.into(), Route::UNKNOWN, cx),
             Frame::Pfc(frame) => {
-                self.ports[port.index()].receive_pfc(*frame, &mut self.pfc_timers, cx);
+                self.ports[port.index()].receive_pfc(frame, &mut self.pfc_timers, cx);
             }
             Frame::Control(control) => self.receive_control(port, *control, cx),
             Frame::OutOfBand(_) => unreachable!("out-of-band events pass only between hosts"),
