@@ -46,10 +46,13 @@ impl<T: Ord> TimerQueue<T> {
     }
 
     /// Removes and returns the earliest timer, if it has expired by `now`.
+    #[inline(always)]
     pub fn take_due(&mut self, now: Time) -> Option<T> {
-        if self.next_time > now {
-            return None;
-        }
+        if self.next_time > now { None } else { self.take_earliest() }
+    }
+
+    #[inline(never)]
+    fn take_earliest(&mut self) -> Option<T> {
         let Reverse((_, item)) = self.items.pop()?;
         self.next_time = self.items.peek().map_or(Time::NEVER, |Reverse((at, _))| *at);
         Some(item)
