@@ -421,6 +421,13 @@ impl SharedBuffer {
         pg.may_resume(self.threshold(ingress.0, settings), self.free_for(pg), settings)
     }
 
+    /// Whether a PG has to go on pausing whatever its threshold is, and the other PGs of its port do not depend on it.
+    #[inline(always)]
+    pub fn is_sure_to_pause(&self, ingress: PgId) -> bool {
+        let pg = &self.pgs[ingress];
+        pg.uses_headroom() && !pg.shares_headroom
+    }
+
     /// What is unused of the shared pool that `pg` draws on.
     #[inline(always)]
     fn free_for(&self, pg: &IngressPg) -> Bytes {

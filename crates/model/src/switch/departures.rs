@@ -231,11 +231,18 @@ impl Switch {
 
     /// Sends XON if a PG that has paused its peer has drained far enough. Otherwise the room that
     /// was just freed may allow a link credit.
-    #[inline(never)]
+    #[inline(always)]
     pub(super) fn resume_if_drained(&mut self, pg @ (port, priority): PgId, cx: &mut Context<'_>) {
-        if !self.ports[port.index()].is_pausing(priority) {
-            return;
+        // Most paused PGs still use their headroom, which rules XON out.
+        if self.ports[port.index()].is_pausing(priority)
+            && (self.has_used_credits || self.has_cbfc || !self.buffer.is_sure_to_pause(pg))
+        {
+            self.consider_resuming(pg, cx);
         }
+    }
+
+    #[inline(never)]
+    fn consider_resuming(&mut self, pg @ (port, _): PgId, cx: &mut Context<'_>) {
         if self.buffer.shares_port_headroom(pg) {
             self.resume_all_within_allowance(port, cx);
         } else {
