@@ -45,6 +45,12 @@ impl<T: Ord> TimerQueue<T> {
         self.next_time == self.items.peek().map_or(Time::NEVER, |Reverse((at, _))| *at)
     }
 
+    /// Removes the timers that `is_needless` accepts. This looks at all, so it suits only a short queue.
+    pub fn cancel(&mut self, is_needless: impl Fn(Time, &T) -> bool) {
+        self.items.retain(|Reverse((at, item))| !is_needless(*at, item));
+        self.next_time = self.items.peek().map_or(Time::NEVER, |Reverse((at, _))| *at);
+    }
+
     /// Removes and returns the earliest timer, if it has expired by `now`.
     #[inline(always)]
     pub fn take_due(&mut self, now: Time) -> Option<T> {

@@ -51,6 +51,20 @@ impl Nic {
             _ => {}
         }
         self.leave_paused_ports(cx);
+        // Under heavy pauses, a quarter of a host's wakes would be for such timers.
+        if self.ignores_needless_wakes() {
+            self.tx_ports[timer.port.index()].link.cancel_earlier_expiries(timer, &mut self.pfc_timers);
+        }
+    }
+
+    /// Whether nothing changes if the NIC is woken while nothing is due. The optional parts look at their work again
+    /// whenever it wakes, and so do QPs that spray over its ports.
+    #[inline(always)]
+    fn ignores_needless_wakes(&self) -> bool {
+        self.rx_buffer.is_none()
+            && self.grant_scheduler.is_none()
+            && self.throttle.is_none()
+            && !(self.tx_ports.len() > 1 && self.sender.sprays_over_ports)
     }
 
     /// Moves the QPs that spray away from the ports that are paused.

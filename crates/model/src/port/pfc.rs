@@ -50,7 +50,7 @@ pub(super) struct Pauses {
     /// If the peer has paused the priority, when the pause began. A pause does not count
     /// while the port holds a link credit, or while the watchdog discards that priority.
     paused_since: Option<Time>,
-    /// When the peer's XOFF expires, and when this port must refresh its own. Timers cannot be
+    /// When the peer's XOFF expires, and when this port must refresh its own. Few timers are
     /// cancelled, so a timer that fires at any other time is out of date and is ignored.
     expires_at: Time,
     refresh_at: Time,
@@ -247,6 +247,16 @@ impl Port {
             Action::AnswerRequest => return Some(WatchdogRequest::AnswerCreditRequest),
         }
         None
+    }
+
+    /// If the timer that has `fired` was an XOFF's, cancels those for the expiry of earlier XOFFs, which the port
+    /// would ignore.
+    pub fn cancel_earlier_expiries(&self, fired: PfcTimer, timers: &mut TimerQueue<PfcTimer>) {
+        if fired.action == Action::Xoff {
+            let (expiry, expires_at) =
+                (PfcTimer { action: Action::Expire, ..fired }, self.cold.pfc.pauses[fired.priority].expires_at);
+            timers.cancel(|at, &timer| at < expires_at && timer == expiry);
+        }
     }
 
     /// Stops `priority` and begins its pause.
