@@ -71,10 +71,16 @@ impl Scheduler<'_> {
         let position = newest.wrapping_sub(STEP + 1);
         if let Some(&index) = due.get(position) {
             let NodeSlot { node, heap, .. } = &self.slots[index];
-            if !heap.is_empty() {
-                heap.prefetch(STEP);
-            }
             let inbox = &self.outbox.inboxes[index].entries;
+            if !heap.is_empty() {
+                if STEP == 0 || STEP == 2 {
+                    heap.prefetch(STEP);
+                }
+                // A host that gets only pause frames needs few of the things that the later steps load.
+                if STEP > 1 && inbox.is_empty() {
+                    return;
+                }
+            }
             let run = ComingRun { inbox, window, has_other_arrivals: !heap.is_empty() };
             let forecasts = &mut self.scratch.forecasts;
             node.prefetch(STEP, run, &mut forecasts[position % forecasts.len()], self.fabric);

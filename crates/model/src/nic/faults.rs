@@ -57,6 +57,20 @@ impl Nic {
         }
     }
 
+    /// Runs the PFC timers that are due, if that may spare the host the rest of its slow path. They come first in
+    /// that, unless a fault is due.
+    #[inline(always)]
+    pub fn run_pfc_timers_early(&mut self, cx: &mut Context<'_>) {
+        if self.is_slow_path_due(cx.now)
+            && self.pfc_timers.next_time() <= cx.now
+            && self.changes.next_time() > cx.now
+            && self.ignores_needless_wakes()
+        {
+            self.run_link_timers(cx);
+            self.update_slow_path_timer();
+        }
+    }
+
     /// Whether nothing changes if the NIC is woken while nothing is due. The optional parts look at their work again
     /// whenever it wakes, and so do QPs that spray over its ports.
     #[inline(always)]

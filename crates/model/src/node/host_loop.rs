@@ -142,6 +142,7 @@ pub(super) fn run_host(
 
 #[inline(never)]
 fn run_timer(host: &mut Host, cx: &mut Context<'_>) {
+    host.nic.run_pfc_timers_early(cx);
     host.on_timer(cx);
 }
 
