@@ -74,8 +74,11 @@ fn arrange<T>(
 }
 
 /// Returns, for each of the arranged `hosts`, the indices of those that share its scale-up domain. The
-/// range is empty for a host that shares it with none of them.
+/// range is empty for a host that shares it with none of them. A fabric without domains needs no list.
 pub(super) fn domains(fabric: &Fabric, hosts: &[NodeId]) -> Vec<Range<u32>> {
+    if fabric.topology.scale_up().is_none() {
+        return Vec::new();
+    }
     let mut ranges = Vec::with_capacity(hosts.len());
     for domain in hosts.chunk_by(|&a, &b| fabric.topology.share_domain(a, b)) {
         let (start, end) = (ranges.len(), ranges.len() + domain.len());
