@@ -274,3 +274,17 @@ fn the_first_storm_of_a_switch_does_not_cut_short_an_ordinary_release_either() {
     assert!(switch.at(10).receive(2, resume()).at(26).sent_summary(0).ends_with("25 resume"));
     assert_eq!(next_pause(switch.inject_fault(FaultEvent::StartStorm).at(100)), 27);
 }
+
+#[test]
+fn a_repeated_pause_holds_a_host_until_its_last_expiry_and_wakes_it_for_no_other() {
+    let mut host = NodeHarness::host(&[], |it| {
+        it.pfc.expires = true;
+        it.watchdog.bound = Duration::from_millis(1000);
+    });
+    let first = host.receive(0, pause()).at(1).node.next_timer();
+    let last = host.at(10).receive(0, pause()).at(11).node.next_timer();
+    assert_eq!(last, first + Duration::from_micros(10));
+    let is_end = |event: &Event| matches!(event, Event::PauseEnded { .. }).then_some(());
+    let ends = [0, 1].map(|more| host.at(last.as_nanos() / 1000 + more).recorded(is_end).len());
+    assert_eq!(ends, [0, 1]);
+}
