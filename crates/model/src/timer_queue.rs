@@ -45,6 +45,12 @@ impl<T: Ord> TimerQueue<T> {
         self.next_time == self.items.peek().map_or(Time::NEVER, |Reverse((at, _))| *at)
     }
 
+    /// Starts loading the earliest timers into the CPU cache.
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        crate::prefetch::prefetch_start(self.items.as_slice());
+    }
+
     /// Removes the timers that `is_needless` accepts. This looks at all, so it suits only a short queue.
     pub fn cancel(&mut self, is_needless: impl Fn(Time, &T) -> bool) {
         self.items.retain(|Reverse((at, item))| !is_needless(*at, item));

@@ -78,7 +78,8 @@ impl Scheduler<'_> {
             if is_prefetched {
                 self.prefetch_hosts(due, position + HOSTS_AHEAD, window);
             }
-            let domain = self.domains.get(index).map_or(0..0, |it| it.start as usize..it.end as usize);
+            let domain =
+                self.domains.get(index).map_or(0..0, |it| it.start as usize..it.end as usize);
             let until = if domain.is_empty() { end } else { end.min(start + latency) };
             if self.outbox.inboxes[index].next_event < until {
                 self.run_node::<true>(index, window, until);

@@ -72,14 +72,8 @@ impl Scheduler<'_> {
         if let Some(&index) = due.get(position) {
             let NodeSlot { node, heap, .. } = &self.slots[index];
             let inbox = &self.outbox.inboxes[index].entries;
-            if !heap.is_empty() {
-                if STEP == 0 || STEP == 2 {
-                    heap.prefetch(STEP);
-                }
-                // A host that gets only pause frames needs few of the things that the later steps load.
-                if STEP > 1 && inbox.is_empty() {
-                    return;
-                }
+            if !heap.is_empty() && matches!(STEP, 0 | 2) {
+                heap.prefetch(STEP);
             }
             let run = ComingRun { inbox, window, has_other_arrivals: !heap.is_empty() };
             let forecasts = &mut self.scratch.forecasts;

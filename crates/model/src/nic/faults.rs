@@ -53,7 +53,9 @@ impl Nic {
         self.leave_paused_ports(cx);
         // Under heavy pauses, a quarter of a host's wakes would be for such timers.
         if self.ignores_needless_wakes() {
-            self.tx_ports[timer.port.index()].link.cancel_earlier_expiries(timer, &mut self.pfc_timers);
+            self.tx_ports[timer.port.index()]
+                .link
+                .cancel_earlier_expiries(timer, &mut self.pfc_timers);
         }
     }
 

@@ -265,6 +265,26 @@ impl Nic {
         }
     }
 
+    /// Takes the place of the last four steps for a NIC that gets PFC frames and no packets. `step` counts from 0.
+    #[inline(always)]
+    pub fn prefetch_for_pauses(&self, step: usize) {
+        let Some(tx_port) = self.tx_ports.first() else { return };
+        match step {
+            0 => {
+                self.prefetch_slow_path();
+                tx_port.link.prefetch_cold();
+                tx_port.prefetch_queue(false);
+            }
+            2 => {
+                self.pfc_timers.prefetch();
+                tx_port.link.prefetch_pauses();
+                let first = tx_port.usual_qps().get(0).and_then(|&id| self.sender.qp(id));
+                first.map(QueuePair::prefetch_burst);
+            }
+            _ => {}
+        }
+    }
+
     /// Prefetches the fields that few packets touch.
     #[inline(always)]
     pub fn prefetch_slow_path(&self) {

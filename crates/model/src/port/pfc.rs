@@ -82,7 +82,8 @@ impl State {
         let (latency, pfc) = (fabric.latency(), &fabric.settings.pfc);
         let outgoing = fabric.topology.outgoing(node, port);
         let incoming = outgoing.reversed();
-        let nominal = fabric.link_slowed_to(SharesOfRate { sender: 1.0, receiver: 1.0 }, node, port);
+        let nominal =
+            fabric.link_slowed_to(SharesOfRate { sender: 1.0, receiver: 1.0 }, node, port);
         let times = Times {
             delay: latency.fixed_for_pfc(outgoing),
             lead: latency.fixed(incoming) - latency.fixed_for_pfc(incoming),
@@ -116,6 +117,19 @@ impl Port {
     /// Whether this port has paused the peer's `priority` because it has no room.
     pub fn is_pausing(&self, priority: Priority) -> bool {
         self.pausing.contains(priority)
+    }
+
+    /// Starts loading the state that few packets need into the CPU cache.
+    #[inline(always)]
+    pub fn prefetch_cold(&self) {
+        crate::prefetch(&*self.cold);
+    }
+
+    /// Follows [`Self::prefetch_cold`] with what a pause of the usual priority needs.
+    #[inline(always)]
+    pub fn prefetch_pauses(&self) {
+        crate::prefetch(&self.cold.pfc.pauses[self.usual_priority]);
+        self.cold.watchdog.prefetch(self.usual_priority);
     }
 
     /// When the peer paused `priority` at this port, if it is paused now.
@@ -253,8 +267,10 @@ impl Port {
     /// would ignore.
     pub fn cancel_earlier_expiries(&self, fired: PfcTimer, timers: &mut TimerQueue<PfcTimer>) {
         if fired.action == Action::Xoff {
-            let (expiry, expires_at) =
-                (PfcTimer { action: Action::Expire, ..fired }, self.cold.pfc.pauses[fired.priority].expires_at);
+            let (expiry, expires_at) = (
+                PfcTimer { action: Action::Expire, ..fired },
+                self.cold.pfc.pauses[fired.priority].expires_at,
+            );
             timers.cancel(|at, &timer| at < expires_at && timer == expiry);
         }
     }

@@ -95,6 +95,11 @@ impl WatchdogState {
         self.pause_times.is_untouched()
     }
 
+    #[inline(always)]
+    pub fn prefetch(&self, priority: Priority) {
+        crate::prefetch(&self.pause_times[priority]);
+    }
+
     /// Notes that `priority` no longer waits for an XON.
     pub fn end_wait(&mut self, priority: Priority) {
         self.pause_times[priority].on_credit_since = None;
