@@ -51,7 +51,7 @@ impl Nic {
             _ => {}
         }
         self.leave_paused_ports(cx);
-        // Under heavy pauses, a quarter of a host's wakes would be for such timers.
+        // Under heavy pauses, each pause would otherwise wake the host once more.
         if self.ignores_needless_wakes() {
             self.tx_ports[timer.port.index()]
                 .link
@@ -59,13 +59,12 @@ impl Nic {
         }
     }
 
-    /// Runs the PFC timers that are due, if that may spare the host the rest of its slow path. They come first in
-    /// that, unless a fault is due.
+    /// Runs the PFC timers that are due, if that may spare the host the rest of its slow path. Without faults
+    /// they come first in that.
     #[inline(always)]
     pub fn run_pfc_timers_early(&mut self, cx: &mut Context<'_>) {
         if self.is_slow_path_due(cx.now)
             && self.pfc_timers.next_time() <= cx.now
-            && self.changes.next_time() > cx.now
             && self.ignores_needless_wakes()
         {
             self.run_link_timers(cx);
@@ -74,10 +73,11 @@ impl Nic {
     }
 
     /// Whether nothing changes if the NIC is woken while nothing is due. The optional parts look at their work again
-    /// whenever it wakes, and so do QPs that spray over its ports.
+    /// whenever it wakes, and so do QPs that spray over its ports. A fault that is still to come may add such a part.
     #[inline(always)]
     fn ignores_needless_wakes(&self) -> bool {
-        self.rx_buffer.is_none()
+        self.changes.next_time() == Time::NEVER
+            && self.rx_buffer.is_none()
             && self.grant_scheduler.is_none()
             && self.throttle.is_none()
             && !(self.tx_ports.len() > 1 && self.sender.sprays_over_ports)

@@ -70,12 +70,12 @@ fn prefetch_step(
     let has_rare_events = || has_other_arrivals || nic.is_slow_path_due(end);
     match step {
         0 => nic.prefetch_self(),
-        // A host that gets frames but no packets is most likely being paused or resumed.
-        2.. if has_other_arrivals && inbox.is_empty() => nic.prefetch_for_pauses(step - 2),
         1 => {
             forecast.begin(inbox, start, InboxEntry::first_rank_at(end, start));
             nic.prefetch_tables();
         }
+        // A host that gets frames but no packets is most likely being paused or resumed.
+        2.. if has_other_arrivals && inbox.is_empty() => nic.prefetch_for_pauses(step - 2),
         2 => {
             nic.prefetch_for_packets(inbox, forecast, fabric);
             if forecast.has_endings() || has_rare_events() {
