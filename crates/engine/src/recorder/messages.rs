@@ -23,11 +23,18 @@ pub(super) struct Messages([UnderWay; SHARDS]);
 #[derive(Default)]
 struct UnderWay(FxHashMap<MessageId, Times>);
 
-#[derive(Clone, Copy, Default)]
+/// Each is [`Time::NEVER`] until it is known. An entry of the map then takes half of a cache line.
+#[derive(Clone, Copy)]
 struct Times {
-    delivered: Option<Time>,
-    ready: Option<Time>,
-    cleared: Option<Time>,
+    delivered: Time,
+    ready: Time,
+    cleared: Time,
+}
+
+impl Default for Times {
+    fn default() -> Self {
+        Self { delivered: Time::NEVER, ready: Time::NEVER, cleared: Time::NEVER }
+    }
 }
 
 /// For each record of a batch that ends a message, the times that other records give for that message.
@@ -88,11 +95,11 @@ impl Messages {
 impl UnderWay {
     fn note_wait(&mut self, record: &Record, shard: usize) {
         match record.event {
-            Event::Held { id, since } => self.0.entry(id).or_default().ready = Some(since),
+            Event::Held { id, since } => self.0.entry(id).or_default().ready = since,
             Event::Cleared { first, messages } => {
                 let ids = first.0..first.0 + u64::from(messages);
                 for id in ids.filter(|&id| shard_of(id) == shard) {
-                    self.0.entry(MessageId(id)).or_default().cleared = Some(record.at);
+                    self.0.entry(MessageId(id)).or_default().cleared = record.at;
                 }
             }
             _ => {}
@@ -101,14 +108,13 @@ impl UnderWay {
 
     fn pair(&mut self, record: &Record, position: usize, found: &mut Found) {
         match record.event {
-            Event::Delivered { id, .. } => {
-                self.0.entry(id).or_default().delivered = Some(record.at)
-            }
+            Event::Delivered { id, .. } => self.0.entry(id).or_default().delivered = record.at,
             Event::Ended { message, .. } => {
                 if let Some(known) = self.0.remove(&message.id) {
-                    found.delivered.extend(known.delivered.map(|time| (position, time)));
-                    found.ready.extend(known.ready.map(|time| (position, time)));
-                    found.cleared.extend(known.cleared.map(|time| (position, time)));
+                    let if_known = |time| (time != Time::NEVER).then_some((position, time));
+                    found.delivered.extend(if_known(known.delivered));
+                    found.ready.extend(if_known(known.ready));
+                    found.cleared.extend(if_known(known.cleared));
                 }
             }
             _ => {}
