@@ -160,6 +160,7 @@ impl Simulation<'_> {
             }
             solos
         });
+        pass.share.expect_solos(pass.sampler.seconds());
         let threads = pass.sampler.cores.cores();
         let recording = ModelRun {
             experiment,

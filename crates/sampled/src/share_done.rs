@@ -57,6 +57,12 @@ impl ShareDone {
         }
     }
 
+    /// Takes in the run's `solos`. They come on top of the windows of a run that can look back. Those of any other run are
+    /// expected already.
+    pub fn expect_solos(&mut self, solos: WindowSeconds) {
+        self.expected += if self.can_look_back { solos.given } else { 0.0 };
+    }
+
     /// Returns the share of the run that is done, when this share `of_pass` is.
     pub fn during_pass(&self, of_pass: f64, windows: WindowSeconds) -> f64 {
         let unchosen = self.expected - windows.given;
@@ -99,5 +105,15 @@ mod tests {
         assert_eq!(percent(0.0, 900.0, 750.0), 15.0);
         assert_eq!(percent(1.0, 900.0, 150.0), 90.0);
         assert_eq!(share.stages(WindowSeconds { given: 900.0, left: 0.0 }), [1.0, 1.0]);
+    }
+
+    #[test]
+    fn solos_leave_the_whole_budget_to_the_windows_after_the_pass() {
+        let (expected, least) = (100.0, 100.0);
+        let mut share =
+            ShareDone { pass: 32.0, expected, least, can_look_back: true, ..ShareDone::default() };
+        share.expect_solos(WindowSeconds { given: 50.0, left: 50.0 });
+        let stages = share.stages(WindowSeconds { given: 50.0, left: 0.0 });
+        assert_eq!(stages.map(|it| (100.0 * it).round()), [41.0, 91.0]);
     }
 }

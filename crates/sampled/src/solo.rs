@@ -31,8 +31,8 @@ use crate::window::{WindowResult, scratch_folder, setup_of};
 /// Solos come on top of the budget for windows, and add at most this share of the default budget.
 const MAX_SHARE: f64 = 0.4;
 
-/// The traffic of reads or writes alone is sparse, so each packet pays for its own cache misses. It takes this many times
-/// as long as one of a window; see journal/1340.
+/// The traffic of reads or writes alone is sparse. In a run that is too large to look back, each packet then pays for its own
+/// cache misses, and takes this many times as long as one of a window; see journal/1340.
 const TIMES_WHEN_SPARSE: f64 = 3.0;
 
 /// The fluid model notices a cancellation after so much simulated time.
@@ -61,7 +61,7 @@ pub(crate) fn choose(
     }) {
         if cost <= left {
             left -= cost;
-            let times = if is_collective { 1.0 } else { TIMES_WHEN_SPARSE };
+            let times = if is_collective || budget.can_look_back { 1.0 } else { TIMES_WHEN_SPARSE };
             chosen.push((Window::solo(tag), cost * times));
         }
     }
