@@ -53,9 +53,9 @@ def quantity(metric, figure):
     return f"{shown}%" if unit == "%" else f"{shown} {unit}"
 
 
-def listed(words):
+def listed(words, conjunction="and"):
     *others, last = words
-    return f"{', '.join(others)} and {last}" if others else last
+    return f"{', '.join(others)} {conjunction} {last}" if others else last
 
 
 def capital(text):

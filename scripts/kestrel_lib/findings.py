@@ -1,5 +1,7 @@
 """The study's conclusions, a sentence or two each. They open the page and the README, and lead the sections."""
 
+from typing import Optional
+
 from . import figures, standings, study
 from .figures import capital, counted, listed
 from .standings import only, outcome, passes, searched
@@ -86,6 +88,31 @@ def trimming(results):
     return text
 
 
+def newer(results: dict) -> list[tuple[str, Optional[dict], Optional[dict]]]:
+    """Lists each newer mechanism, with its standing under default settings and with the advised changes."""
+    verdicts = results["verdicts"]
+    rtt = (
+        standings.of(verdicts.get(it, {"standings": []}), study.RTT_SCHEME)
+        for it in ["all schemes", "others with the answer"]
+    )
+    return [(f"`{study.RTT_SCHEME}`", *rtt)] + [
+        (name, only(results, f"dcqcn with {name}"), only(results, f"answer with {name}")) for name in study.FEATURES
+    ]
+
+
+def newer_hardware(results: dict) -> str:
+    """Says whether a newer mechanism is enough by itself, and whether it spoils the advised configuration."""
+    tried = newer(results)
+    scores = [f"{standings.score(alone)} with {name}" for name, alone, _ in tried if alone]
+    text = f"With default settings, the requirements met are {listed(scores)}."
+    if advised := [(name, standing) for name, _, standing in tried if standing]:
+        passing = [name for name, standing in advised if passes(standing)]
+        clauses = [f"all are met with {listed(passing, 'or')}"] if passing else []
+        clauses += [f"with {name}, it {outcome(standing)}" for name, standing in advised if not passes(standing)]
+        text += f" In the advised configuration, {'; '.join(clauses)}."
+    return text
+
+
 def changes(results, name):
     """Lists in words all that the best of a search changes in the scenario."""
     return study.SEARCHES[name].given_words + [it["title"] for it in results["searches"][name]["best"]["changes"]]
@@ -144,6 +171,12 @@ def varied(results):
     return [(assumption, standing) for assumption, standing in pairs if standing]
 
 
+def pairs(results: dict) -> list[tuple[study.Assumption, dict]]:
+    """Returns the assumptions under which DCQCN and HPCC could be compared, each with its verdict."""
+    found = [(it, results["verdicts"][f"pair with {it.title}"]) for it in study.ASSUMPTIONS if it.on_pair]
+    return [(assumption, verdict) for assumption, verdict in found if verdict["standings"]]
+
+
 def assumptions(results):
     """Names the assumptions that turn a pass into a miss, or a miss into a pass."""
     tried, passed = varied(results), passes(searched(results, results["answer"]))
@@ -162,6 +195,7 @@ def summary(results):
         "DCQCN or HPCC?": pair(results),
         "Another scheme?": f"{schemes(results)} {others_with_answer(results)}".strip(),
         "Lossless or trimming?": trimming(results),
+        "Newer hardware?": newer_hardware(results),
         "What should Kestrel run?": capital(answer(results)),
     }
     if results["searches"][results["answer"]]["outcome"] != "impossible":

@@ -5,7 +5,7 @@ import math
 import matplotlib
 from matplotlib.figure import Figure
 
-from . import figures, findings, page, standings, study
+from . import blocks, figures, findings, standings, study
 from .standings import of, only, searched
 
 PASS, MISS, ADVISED = "#0072b2", "#e69f00", "#d8efd8"
@@ -44,7 +44,7 @@ def draw(results, path):
     lines = rows(results)
     # A limit of zero cannot be drawn as a bar, so such a requirement gets a panel only if something misses it.
     missed = [it["requirement"] for _, standing in lines if standing for it in standings.misses(standing)]
-    shown = [it for it in page.requirements(results) if it["limit"] or it in missed]
+    shown = [it for it in blocks.requirements(results) if it["limit"] or it in missed]
     picture = Figure(figsize=(12, 1.2 + 0.25 * len(lines)), layout="constrained")
     panels = picture.subplots(1, len(shown), sharey=True, squeeze=False)[0]
     for panel, requirement in zip(panels, shown):

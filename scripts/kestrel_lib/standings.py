@@ -29,7 +29,7 @@ def defects(standing):
     """Lists what rules a configuration out, whatever its figures are."""
     found = [standing["grade"]] if standing["grade"] not in ("passes", "fails") else []
     if standing["broken_promises"]:
-        found.append("breaks [a promise](check.md)")
+        found.append("breaks [a promise](../docs/check.md)")
     if standing["undelivered"]:
         found.append(f"leaves {figures.counted(standing['undelivered'], 'message')} undelivered")
     return found
@@ -57,6 +57,12 @@ def outcome(standing):
     return ", and ".join(missed + faults) or "meets every requirement"
 
 
+def score(standing: dict) -> str:
+    """Counts the requirements that are met, as in "2 of 5"."""
+    total = len(standing["requirements"])
+    return f"{total - len(misses(standing))} of {total}"
+
+
 def table(first_heading, rows, requirements):
     """Makes a table from pairs of a label and a standing. Pairs without a standing are left out."""
     metrics = [figures.key(it) for it in requirements]
@@ -66,8 +72,7 @@ def table(first_heading, rows, requirements):
         if standing:
             by_metric = {figures.key(it["requirement"]): it for it in standing["requirements"]}
             cells = [_cell(metric, by_metric.get(metric)) for metric in metrics]
-            met = f"{len(by_metric) - len(misses(standing))} of {len(by_metric)}"
-            lines.append([label, *cells, "; ".join([met, *defects(standing)]), availability(standing)])
+            lines.append([label, *cells, "; ".join([score(standing), *defects(standing)]), availability(standing)])
     return markdown(lines)
 
 

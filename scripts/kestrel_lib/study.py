@@ -29,7 +29,10 @@ DROPS = ["priorities.lossless=[]"]
 TRIMMING = [*DROPS, "switch.trimming.enabled=true"]
 FABRICS = {"PFC": [], "trimming": TRIMMING, "drops": DROPS}
 
-# Features of newer switches, each of which is tried alone under DCQCN.
+# The nearest that we have to the control of NVIDIA's newer NICs.
+RTT_SCHEME = "doca-rtt"
+
+# Features of newer switches. Each is tried alone, under DCQCN's defaults and with the study's answer.
 FEATURES = {"fast CNP": ["switch.fast_cnp.enabled=true"], "credits in place of PFC": ["cbfc.enabled=true"]}
 
 
@@ -203,12 +206,14 @@ def _search(program, name, sets):
 
 
 def _of_answer(advised, base, search, on_sale, cut):
-    """Lists runs of the answer's settings with the other schemes that are on sale, and under other assumptions."""
+    """Lists runs of the answer's settings with the other schemes on sale, newer switches and other assumptions."""
     scheme, changes = search["standing"]["scheme"], sets_of(search)
     comparisons = {}
     if changes:
         others = [it for it in on_sale if it != scheme]
         comparisons["others with the answer"] = (KESTREL, others, base[KESTREL] + changes)
+    for name, feature in FEATURES.items():
+        comparisons[f"answer with {name}"] = (advised, [scheme], feature)
     for it in ASSUMPTIONS:
         if (it.sets and set(it.sets) <= set(changes)) or (it is CUT and not cut):
             continue

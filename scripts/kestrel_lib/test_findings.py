@@ -71,6 +71,20 @@ class Findings(unittest.TestCase):
         found = {"searches": {"hpcc": {"standing": standing(8, "hpcc")}}, "verdicts": verdicts}
         self.assertEqual(findings.best_of_hpcc(found), standing(4, "hpcc"))
 
+    def test_a_newer_mechanism_is_judged_alone_and_with_the_advised_changes(self):
+        fast_cnp, credits = study.FEATURES
+        verdicts = {
+            "all schemes": [standing(6), standing(4, "doca-rtt")],
+            "others with the answer": [standing(4, "doca-rtt")],
+            f"dcqcn with {fast_cnp}": [standing(6)],
+            f"answer with {fast_cnp}": [standing(4)],
+            f"answer with {credits}": [standing(7)],
+        }
+        text = findings.newer_hardware({"verdicts": {name: {"standings": it} for name, it in verdicts.items()}})
+        self.assertIn("are 1 of 1 with `doca-rtt` and 0 of 1 with fast CNP.", text)
+        self.assertIn("all are met with `doca-rtt` or fast CNP;", text)
+        self.assertIn(f"with {credits}, it misses read p99 (7 ms)", text)
+
     def test_a_lead_is_called_clear_only_if_the_verdict_does(self):
         self.assertEqual(findings.lead({"best": "hpcc", "call": "clear"}), "`hpcc` is clearly ahead")
         self.assertIn("too close to call", findings.lead({"best": "hpcc", "call": "too_close"}))

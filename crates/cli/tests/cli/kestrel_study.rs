@@ -41,6 +41,8 @@ fn the_study_ends_in_a_configuration_and_goes_on_where_it_stopped() {
     assert!(page.contains("not Kestrel's own scenario"), "{page}");
     assert!(!page.contains("could not be run"), "{page}");
     assert!(page.contains("in the middle of a read on seed 1"), "{page}");
+    let tables = std::fs::read_to_string(test_dir.path("out/kestrel-tables.md")).unwrap();
+    assert!(tables.contains("| [`doca-rtt`](../docs/schemes/doca-rtt.md) |"), "{tables}");
     for file in ["kestrel.svg", "kestrel-advised.toml", "config/mlxconfig.sh"] {
         assert!(test_dir.path("out").join(file).exists(), "{file}");
     }
