@@ -45,7 +45,7 @@ Figures are CPU-seconds in the three rounds.
 The rounds on Kestrel are in order of their total time. The last two changes stay because they copy less and are no longer than what they replace. Callgrind counts 8,568 million instructions for a ring on 64 GPUs without them, and 8,560 million with them.
 A run's threads now also free its partitions. That was 0.07 s on one thread, and was not timed on several.
 
-**What it costs:** a scenario holds one built run for as long as it lives, so a sweep holds one for each of its points. That shares its programs, plans, links and flows with the run that is under way.
+**The kept run was taken out again.** A scenario held one built run for as long as it lived, so a sweep would have held one for each of its points, without a bound. That is too much for a quarter of a second. Commit 62a744d0 has the code, and the totals on this page include it.
 
 ## What lost, and wrong guesses
 

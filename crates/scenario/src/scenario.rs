@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use fabric_model::Experiment;
@@ -44,9 +44,6 @@ pub struct Scenario {
     recorded_scale: Option<u32>,
     /// The scale at which it is built, if that is for a live fabric.
     live_scale: Option<u32>,
-    /// The run that was built last, before any scaling, with its label. A command builds a run to estimate it, to
-    /// simulate it and to judge it, and planning a large job takes tenths of a second.
-    latest: Mutex<Option<(String, Arc<Experiment>)>>,
 }
 
 /// Everything needed to repeat one run.
@@ -131,7 +128,6 @@ impl Scenario {
             warnings,
             recorded_scale: layers.recorded_scale,
             live_scale: None,
-            latest: Mutex::default(),
         })
     }
 
@@ -260,21 +256,6 @@ impl Scenario {
 
     /// One run. Its load depends on `seed`; `label` can change only how transfers are split.
     pub fn build(&self, label: &str, seed: u64) -> Result<Experiment, Error> {
-        let latest = || self.latest.lock().expect("nothing panics while it is locked");
-        let kept = latest().clone().filter(|it| it.0 == label && it.1.fabric.seed == seed);
-        let built = match kept {
-            Some((_, experiment)) => experiment,
-            None => Arc::new(self.build_unscaled(label, seed)?),
-        };
-        *latest() = Some((label.to_owned(), built.clone()));
-        let experiment = Experiment::clone(&built);
-        match self.live_scale.filter(|&scale| scale > 1) {
-            Some(scale) => scaled_down(experiment, scale),
-            None => Ok(experiment),
-        }
-    }
-
-    fn build_unscaled(&self, label: &str, seed: u64) -> Result<Experiment, Error> {
         let variant = self.variant(label)?;
         let StaticInputs { topology, listed, .. } = &*self.static_inputs;
         let (generators, settings) = (&self.file.generators, &variant.settings);
@@ -284,7 +265,10 @@ impl Scenario {
         let drawn = self.file.faults.draw(topology, seed);
         experiment.fabric.set_faults(self.faults.iter().copied().chain(drawn).collect());
         experiment.fabric.failures = self.file.faults.failures(topology, seed);
-        Ok(experiment)
+        match self.live_scale.filter(|&scale| scale > 1) {
+            Some(scale) => scaled_down(experiment, scale),
+            None => Ok(experiment),
+        }
     }
 
     /// A scenario that builds the same run as [`Self::build`].

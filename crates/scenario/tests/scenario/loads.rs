@@ -154,19 +154,3 @@ fn random_hosts_on_a_split_fabric_are_refused_whatever_the_seed() {
     }
     assert!(folder.load(toml, &["training.placement=packed", "training.jobs=2"]).is_ok());
 }
-
-#[test]
-fn a_run_is_the_same_whatever_was_built_before_it() {
-    let scenario = || {
-        let toml = format!("schemes = ['dcqcn', 'hpcc']\n{SMALL}{BACKGROUND}bytes = '1kB'");
-        load(&toml, &[]).unwrap()
-    };
-    let used = scenario();
-    for (label, seed) in [("dcqcn", 1), ("dcqcn", 1), ("dcqcn", 2), ("hpcc", 2), ("dcqcn", 1)] {
-        let mut run = used.build(label, seed).unwrap();
-        assert!(run == scenario().build(label, seed).unwrap(), "{label}, seed {seed}");
-        run.fabric.loads.clear();
-    }
-    let scaled = |it: fabric_scenario::Scenario| it.run_live_at(10).build("dcqcn", 1).unwrap();
-    assert!(scaled(used) == scaled(scenario()));
-}
