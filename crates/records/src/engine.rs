@@ -83,6 +83,9 @@ pub struct Seam {
     pub trimmed_packets: u64,
     /// Its longest pause.
     pub longest_pause_ns: u64,
+    /// The fluid model's longest pause between the same hand-overs.
+    #[serde(default)]
+    pub longest_fluid_pause_ns: u64,
 }
 
 /// How far packets and the fluid model drifted apart on some traffic, within one span.

@@ -37,9 +37,12 @@ pub(super) fn interval(
     if let Some(events) = events_of(metric) {
         // What only one span has had, and not from the start of the run, may be luck or an inherited error.
         let places = Vec::from_iter(seams.iter().positions(|it| events(it) > 0));
+        let is_share = matches!(metric, PausedShare | PausedShareMax);
         match places[..] {
+            // A queue that fills slowly may need longer than a span to reach XOFF.
+            [] if is_share && seams.iter().any(|it| it.longest_fluid_pause_ns > 0) => {}
             [] => return ([figure; 2], None),
-            _ if matches!(metric, PausedShare | PausedShareMax) => {}
+            _ if is_share => {}
             [only] if only > 0 => return ([0.0, f64::INFINITY], None),
             _ if figure == 0.0 => return ([0.0, f64::INFINITY], None),
             _ => {}

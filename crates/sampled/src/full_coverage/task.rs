@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use fabric_check::check_records;
 use fabric_engine::{OpenWindow, RunControl, RunOutput, write_batches};
+use fabric_fluid::Signals;
 use fabric_model::hand_over::HandOver;
 use fabric_model::ids::{MessageId, NodeId, TagId};
 use fabric_model::record::{Event, Record};
-use fabric_model::units::Time;
+use fabric_model::units::{Duration, Time};
 use fabric_model::{Experiment, Fabric};
 use fabric_records::{Inheritance, Records, Run, RunWriter, Seam, Summary};
 use itertools::Itertools;
@@ -54,6 +55,7 @@ struct FluidSide {
     /// The hosts between which it has had traffic by then, and the rates that it hands over for them.
     pairs: Pairs,
     held_back: BTreeMap<TagId, HeldBack>,
+    longest_pause: Duration,
     /// What it ends between the seams.
     messages: Vec<Sent>,
     operations: Vec<[u32; 4]>,
@@ -106,6 +108,7 @@ pub(crate) fn run_span(
         drops: drops.total(),
         trimmed_packets: *trimmed_packets,
         longest_pause_ns: pause.longest_ns,
+        longest_fluid_pause_ns: side.longest_pause.as_nanos(),
         ..output.seam
     };
     Ok(WindowResult {
@@ -123,7 +126,8 @@ impl FluidSide {
         let start = replay.fluid.snapshot();
         let mut ledger = Ledger::new(fabric, &start, &replay.fluid.pending_records());
         let until = bounds.next.unwrap_or(Time::NEVER);
-        replay.advance(until, |records| records.iter().for_each(|it| ledger.add(it)))?;
+        let Signals { longest_pause, .. } =
+            replay.advance(until, |records| records.iter().for_each(|it| ledger.add(it)))?;
         let (snapshot, pending) =
             (replay.fluid.snapshot_for_later(), replay.fluid.pending_records());
         let state = &snapshot.awake;
@@ -142,8 +146,15 @@ impl FluidSide {
         let messages = ledger.messages.into_values().filter(|it| is_own(it.acked));
         let operations = ledger.operations.into_iter().filter(|(_, it)| is_own(it.1));
         let operations = operations.map(|it| it.0).sorted_unstable().collect();
-        let side =
-            Self { start, progress, pairs, held_back, messages: messages.collect(), operations };
+        let side = Self {
+            start,
+            progress,
+            pairs,
+            held_back,
+            longest_pause,
+            messages: messages.collect(),
+            operations,
+        };
         Ok((!is_stalled && !ledger.has_failure).then_some(side))
     }
 

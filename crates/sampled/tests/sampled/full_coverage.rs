@@ -410,3 +410,16 @@ fn an_interval_allows_for_a_timeout_that_other_losses_would_cost() {
     assert!(interval(&full, Metric::WriteMax)[1] >= exact);
     assert!(interval(&full, Metric::Overflow)[0] > 0.0);
 }
+
+#[test]
+fn time_paused_is_not_surely_nothing_if_the_fluid_model_had_pauses() {
+    let text = "seed = 150258
+        topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 4, leaf_uplinks = 4, rate = '25Gbps' }
+        training = [{ ranks = '9,4,24,13,23,26,10,15', bytes = '16MiB', iterations = 4, collective = 'all-reduce' }]
+        switch.headroom = '200kB'
+        span = '2ms'";
+    let [packets, full] = [&[][..], &FULL[..2]].map(|it| run_under("pfc-only", text, it));
+    let [exact, figure] = [&packets, &full].map(|it| it.metrics.get(Metric::PausedShare).unwrap());
+    assert!(exact > 0.2 && figure == 0.0, "{figure} for {exact}");
+    assert!(interval(&full, Metric::PausedShare)[1] >= exact);
+}
