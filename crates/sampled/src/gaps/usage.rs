@@ -4,7 +4,9 @@ use fabric_fluid::Observations;
 use fabric_model::Fabric;
 use fabric_model::ids::{NodeId, PortId};
 use fabric_model::record::{Event, Record};
-use fabric_model::units::{Duration, Time};
+use fabric_model::schemes::AnyScheme;
+use fabric_model::schemes::plugin::Handler;
+use fabric_model::units::{Duration, Rate, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::FABRIC_ERROR;
@@ -28,7 +30,8 @@ pub(super) struct SwitchUsage {
     /// The most bytes that the fluid model held in the switch, and in one of its queues.
     pub peak_buffer: f64,
     pub peak_queue: f64,
-    /// The most bytes that can reach the switch in the [`Observations::blind_time`], and one of its ports in a step.
+    /// The most bytes that can reach the switch before its senders react, and one of its ports in a step. That takes the
+    /// [`Observations::blind_time`], and the wait of an RTT probe if they go by those.
     pub step_bytes: f64,
     pub step_bytes_of_port: f64,
     /// The longest that a port to another switch needed for its queue, and whether such a port was paused.
@@ -74,6 +77,7 @@ impl Usage {
                 has_paused: false,
                 has_trimmed: false,
             };
+            let (mut bits_per_second, mut longest_wait) = (0.0, Duration::ZERO);
             for record in records {
                 match &record.event {
                     Event::NodeTotals { peak_buffer, .. } => {
@@ -90,8 +94,10 @@ impl Usage {
                         switch.step_bytes += unseen;
                         switch.step_bytes_of_port = switch.step_bytes_of_port.max(in_step);
                         switch.peak_queue = switch.peak_queue.max(totals.peak_queue.as_f64());
+                        let drain = link.cable.rate.byte_time().times(totals.peak_queue);
+                        bits_per_second += link.cable.rate.as_bps();
+                        longest_wait = longest_wait.max(drain);
                         if !link.to_host {
-                            let drain = link.cable.rate.byte_time().times(totals.peak_queue);
                             waits.insert((switch.node, *port), drain);
                             switch.longest_drain = switch.longest_drain.max(drain);
                             switch.was_paused_by_switch |= totals.paused > Duration::ZERO;
@@ -100,10 +106,20 @@ impl Usage {
                     _ => {}
                 }
             }
+            if goes_by_probes(&fabric.scheme) {
+                switch.step_bytes += Rate::from_bps(bits_per_second).bytes_in(longest_wait);
+            }
             if busy_nodes.contains(&switch.node) && !fabric.topology.is_host(switch.node) {
                 switches.push(switch);
             }
         }
         Self { observed, end, longest_pause: Duration::ZERO, busy_nodes, switches, waits }
     }
+}
+
+/// Returns whether senders keep their rates until an RTT probe is answered. That probe waits in the queue which they fill, so
+/// the deeper a queue is, the longer it grows, and the order of a few answers decides its peak.
+fn goes_by_probes(scheme: &AnyScheme) -> bool {
+    matches!(scheme, AnyScheme::DocaRtt(_))
+        || matches!(scheme, AnyScheme::Plugin(law) if law.defines(Handler::Rtt))
 }

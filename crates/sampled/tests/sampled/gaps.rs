@@ -321,3 +321,20 @@ fn nothing_that_a_window_inherits_at_a_fault_is_a_lower_bound() {
     let outcome = run(FLAP, SAMPLED);
     assert_eq!([Drops, PeakQueue].map(|it| interval(&outcome, it)[0]), [0.0; 2]);
 }
+
+/// Packets have four times the queue of the fluid model here.
+#[test]
+fn a_queue_can_grow_for_as_long_as_an_rtt_probe_waits_in_it() {
+    let text = "seed = 5100194
+        topology = { kind = 'star', hosts = 32, rate = '25Gbps' }
+        training = [{ ranks = '22,0,9,11,30,25,29,7', bytes = '16MiB', iterations = 2, algorithm = 'halving-doubling' }]
+        background = [{ hosts = '13,29,21,14,16,22,20,11,26,24,1,30,4,12,6,9', load = 0.9, duration = '1ms', pairs = true, bytes = '100kB' }]
+        nic.ack_priority = 6";
+    let [packets, estimates @ ..] = [&[], FLUID, SAMPLED].map(|it| run_under("doca-rtt", text, it));
+    for metric in [PeakQueue, PeakBuffer] {
+        let exact = packets.metrics.get(metric).unwrap();
+        for [low, high] in estimates.iter().map(|it| interval(it, metric)) {
+            assert!((low..=high).contains(&exact), "{metric}: {low} to {high} for {exact}");
+        }
+    }
+}
