@@ -84,6 +84,9 @@ pub enum Effect {
     Worse,
     /// They can be better by any amount.
     Better,
+    /// They can be worse or better by any amount, except for a figure that has the width of halls. That width was measured with
+    /// such gaps.
+    OutsideHalls,
     /// Ports can be paused, even if no pause was seen.
     Pauses,
     /// Any number of packets can be trimmed.

@@ -47,6 +47,8 @@ pub(super) fn widen<'a>(
                     let of = (source.load.as_deref(), key.metric);
                     with_luck(figure, ns as f64, of, figures, run).unwrap_or(ends)
                 }
+                // Of the figures that have a width, only those of halls need no allowance for luck.
+                (Effect::OutsideHalls, None) if source.evidence.is_some() => ends,
                 (Effect::Stall { .. }, _) => {
                     reach(effect, unstalled, key.metric, source, figures, run)
                 }
@@ -88,6 +90,7 @@ fn counts(metric: Metric, effect: Effect) -> bool {
         Effect::Deadlocks => metric == Metric::Deadlocks,
         Effect::Pauses => metric == Metric::PauseFrames,
         Effect::Stall { .. } | Effect::Luck { .. } | Effect::Worse | Effect::Better => false,
+        Effect::OutsideHalls => false,
     }
 }
 
@@ -108,11 +111,12 @@ fn reach(
     let (worse, better) = if metric.better() == Better::Lower { (up, down) } else { (down, up) };
     match (effect, metric) {
         _ if counts(metric, effect) => up,
-        (Effect::Better, TrimmedPackets) => down,
+        (Effect::Better | Effect::OutsideHalls, TrimmedPackets) => down,
         (_, Overflow | Drops | TrimmedPackets | Undelivered | Deadlocks) => ends,
         _ if is_of_pauses && run.lossless_priorities.is_empty() => ends,
         (Effect::Worse, _) => worse,
         (Effect::Better, _) => better,
+        (Effect::OutsideHalls, _) => [0.0, most],
         // A port stays paused until its own bytes leave, and those can be anywhere in a queue.
         (Effect::Pauses, LongestPause) => up,
         (

@@ -109,9 +109,7 @@ impl Width {
         run: Option<&Estimation>,
     ) -> Option<&'static Self> {
         let is_for_run = |row: &Self| {
-            let is_like = |run: &Estimation| {
-                run.hosts >= row.least_hosts && row.schemes.split(' ').any(|it| it == run.scheme)
-            };
+            let is_like = |run: &Estimation| row.is_of_halls_like(run.hosts, &run.scheme);
             row.is_for_any_run()
                 || (busy_ns >= row.least_busy_ns
                     && duty <= row.most_duty
@@ -123,6 +121,15 @@ impl Width {
         let rows =
             || table.iter().filter(|it| it.metric == metric && is_for_run(it) && is_for_steps(it));
         [engine, Engine::Fluid].into_iter().find_map(|it| rows().find(|row| row.engine == it))
+    }
+
+    /// Returns whether any row of halls is for a run with so many `hosts` and this `scheme`.
+    pub fn has_halls_like(hosts: u32, scheme: &str) -> bool {
+        WIDTHS.iter().any(|row| !row.is_for_any_run() && row.is_of_halls_like(hosts, scheme))
+    }
+
+    fn is_of_halls_like(&self, hosts: u32, scheme: &str) -> bool {
+        hosts >= self.least_hosts && self.schemes.split(' ').any(|it| it == scheme)
     }
 
     /// Returns the unit in which the error of a figure with this `evidence` is counted. Measurements that agree thus make

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use fabric_model::Fabric;
-use fabric_model::fault::{Fault, FaultKind, dead_ports, lost_neighbours};
+use fabric_model::fault::{dead_ports, lost_neighbours};
 use fabric_model::ids::NodeId;
 use fabric_model::settings::{QpTimers, RecordSettings};
 use fabric_model::units::{Duration, Time};
@@ -20,14 +20,11 @@ use super::exposure::{AtChange, ExposureMeter, loss_of, outages, time_to_recover
 use super::passage::seconds;
 use super::stalls::{self, Delay, Hazard, MAX_CHANCE, Residence};
 use super::waiting::{delayed_by, names_delayed_by};
-use super::{ANY_OVERFLOW, ANY_SPEED, Evidence, Gaps, TAIL_ERROR, windows};
+use super::{ANY_OVERFLOW, ANY_SPEED, Evidence, Gaps, TAIL_ERROR, unequal_paths, windows};
 use crate::span::Span;
 
 /// Each retry of a packet would have to be lost at the very instant of another fault. That is allowed for so often.
 const MAX_LOSSES_IN_A_ROW: u64 = 3;
-
-/// If faults strike more than this share of the paths between two switches, windows do not answer for sprayed packets.
-const MAX_SHARE_STRUCK: f64 = 0.25;
 
 /// A link that loses this share of its packets slows down all the traffic near it.
 const MAX_LOSS: f32 = 1e-3;
@@ -39,17 +36,8 @@ const CUT_OFF: &str = "a fault cuts hosts off, and luck decides how many timeout
 pub(super) fn find(evidence: &Evidence<'_>, gaps: &mut Gaps) -> Duration {
     let Evidence { experiment, usage, .. } = *evidence;
     let (fabric, settings) = (&experiment.fabric, &experiment.fabric.settings);
-    uneven_spraying(evidence, gaps);
+    unequal_paths::find(evidence, gaps);
     bit_errors(evidence, gaps);
-    let slows_traffic = |it: &Fault| {
-        matches!(it.kind, FaultKind::SlowLink { peer, .. } if [it.node, peer].iter().all(|it| usage.busy_nodes.contains(it)))
-            && it.from < last_end(evidence)
-    };
-    gaps.add_if(
-        fabric.needs.telemetry && fabric.faults.iter().any(slows_traffic),
-        "telemetry does not show that a link is slow, so single packets in its queue decide the senders' rates",
-        ANY_SPEED,
-    );
     let is_astray =
         gaps.0.iter().any(|it| it.tags.is_empty() && it.effects.contains(&Effect::Worse));
     let meter = evidence.meter.filter(|it| !is_astray && !has_valleys(it, fabric));
@@ -154,7 +142,7 @@ fn hazards<'a>(evidence: &Evidence<'a>, meter: Option<&'a ExposureMeter<'_>>) ->
 }
 
 /// Returns when a packet run ends at the latest, if it has no stall.
-fn last_end(evidence: &Evidence<'_>) -> Time {
+pub(super) fn last_end(evidence: &Evidence<'_>) -> Time {
     Time::ZERO + evidence.usage.end.elapsed().scaled(TAIL_ERROR)
 }
 
@@ -284,62 +272,4 @@ pub(super) fn bit_errors(
     gaps.add_if(true, reason, &[Effect::Drops]);
     let has_few_tries = |it: &QpTimers| it.rto * MAX_LOSSES_IN_A_ROW >= it.give_up_after;
     gaps.add_if(usage.observed.timers.iter().any(has_few_tries), reason, &[Effect::Undelivered]);
-}
-
-/// The fluid model spreads sprayed bytes rightly if whole switches are missing, or one of many neighbours is out of reach.
-/// If faults make the paths more unequal than that, windows can show that it is near enough.
-fn uneven_spraying(evidence: &Evidence<'_>, gaps: &mut Gaps) {
-    let Evidence { experiment, usage, .. } = *evidence;
-    let faults = experiment.fabric.faults.iter();
-    let of_links = faults.filter(|it| takes_capacity(it, usage.end));
-    let span_of = |it: &Fault| Span { from: it.from, until: it.until };
-    let is_partial = |fault: &&Fault| !matches!(fault.kind, FaultKind::LinkDown { port: None, .. });
-    let mut uneven = Vec::from_iter(of_links.clone().filter(is_partial).map(span_of));
-    let mut last_end = Time::ZERO;
-    for fault in of_links.sorted_by_key(|it| it.from) {
-        uneven.extend(
-            (fault.from < last_end)
-                .then(|| Span { until: fault.until.min(last_end), ..span_of(fault) }),
-        );
-        last_end = last_end.max(fault.until);
-    }
-    let reason =
-        "packets are sprayed over paths of unequal capacity or delay, which the fluid model merges";
-    let open = match usage.observed.sprays_unevenly {
-        _ if experiment.fabric.settings.max_paths_at_once() <= 1.0 => return,
-        true => None,
-        false if share_of_uplinks_struck(&experiment.fabric, usage.end) > MAX_SHARE_STRUCK => None,
-        false if uneven.is_empty() => return,
-        false => windows::disagreeing_during(&uneven, evidence),
-    };
-    match open {
-        Some(tags) => gaps.add_for(Gap::new(reason, ANY_SPEED), names_delayed_by(tags, experiment)),
-        None => gaps.add_if(true, reason, ANY_SPEED),
-    }
-}
-
-/// Returns whether a `fault` cuts or slows some links between two neighbours before the `end`.
-fn takes_capacity(fault: &Fault, end: Time) -> bool {
-    matches!(fault.kind, FaultKind::LinkDown { .. } | FaultKind::SlowLink { .. })
-        && fault.from < end
-}
-
-/// Returns the sum of the two largest shares of a switch's uplinks that faults of links strike before the `end`.
-fn share_of_uplinks_struck(Fabric { topology, faults, .. }: &Fabric, end: Time) -> f64 {
-    let of_links = || {
-        faults
-            .iter()
-            .filter(|it| takes_capacity(it, end))
-            .filter_map(|it| Some((it, it.kind.links()?.0)))
-    };
-    let ends = of_links().flat_map(|(fault, peer)| [fault.node, peer]).unique();
-    let ends = ends.filter(|&it| !topology.is_host(it));
-    let share = |node| {
-        let is_up =
-            |&port: &_| topology.tier(peer_at((node, port), topology)) >= topology.tier(node);
-        let uplinks = Vec::from_iter(topology.port_ids(node).filter(is_up));
-        let is_struck = |&&port: &&_| of_links().any(|it| it.0.strikes(node, port, topology));
-        uplinks.iter().filter(is_struck).count() as f64 / uplinks.len().max(1) as f64
-    };
-    ends.map(share).k_largest_by(2, f64::total_cmp).sum()
 }

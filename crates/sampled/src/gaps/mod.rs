@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `settings` | Every setting, and a plug-in's handlers |
 //! | `faults` | Every fault. It has the `changes` of links, the `exposure` of each load to them, its `drift`, and the `stalls` that follow |
+//! | `unequal_paths` | The faults that only take capacity from some paths |
 //! | `buffers` | Whether a switch can run out of room |
 //! | `cuts` | What an unlucky ECN mark can cost |
 //! | `late` | What the timeouts of queued packets can cost |
@@ -28,6 +29,7 @@ mod passage;
 mod resolution;
 mod settings;
 mod stalls;
+mod unequal_paths;
 mod usage;
 mod waiting;
 mod windows;
@@ -120,7 +122,7 @@ pub(crate) fn at_full_coverage(
     let mut estimation = Estimation { possible_timeout_ns: 0, ..find(evidence) };
     if changes.any(|it| it + fabric.settings.routing.reconvergence >= first_seam) {
         estimation.possible_timeout_ns = faults::find(evidence, &mut gaps).as_nanos();
-        gaps.0.retain(|it| it.effects != ANY_SPEED);
+        gaps.0.retain(|it| it.effects != ANY_SPEED && !it.effects.contains(&Effect::OutsideHalls));
     }
     // Spans draw other marks and other bit errors than a packet run does.
     cuts::find(fabric, evidence.usage, &mut gaps);
@@ -158,7 +160,7 @@ fn add_time_limit(Evidence { experiment, usage, .. }: &Evidence<'_>, gaps: &mut 
 fn may_last(until: Duration, usage: &Usage, gaps: &Gaps) -> bool {
     let more = gaps.0.iter().flat_map(|gap| &gap.effects).map(|effect| match *effect {
         Effect::Stall { longer_ns: ns, .. } | Effect::Luck { ns, .. } => ns as f64,
-        Effect::Worse => f64::INFINITY,
+        Effect::Worse | Effect::OutsideHalls => f64::INFINITY,
         _ => 0.0,
     });
     let end = (usage.end + usage.observed.step).as_nanos() as f64;

@@ -11,6 +11,7 @@ mod gaps;
 mod hand_over;
 mod intervals;
 mod runs;
+mod unequal_paths;
 
 use fabric_model::Experiment;
 use fabric_scenario::{Request, Scenario};
