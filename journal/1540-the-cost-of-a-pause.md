@@ -39,7 +39,7 @@ The whole command then ran three times with `--threads 1`, each time on one core
 Five loads with few pauses took 0.99 to 1.02 of their time, in three comparisons each: Kestrel under DCQCN and HPCC, its advised version, `kestrel-pinned` and the hall's all-to-alls.
 A port's rare state is 40 bytes larger. In a run on several processes, a host that gets out-of-band events and no packets no longer has its workload prefetched. That was not timed.
 
-`scripts/same-results` found the summaries and tables of d2cb7c9f in 226 hostile scenarios. Of those, 128 had pauses, 207 also ran on threads or in processes, and 26 were resumed.
+`scripts/same-results` found the summaries and tables of d2cb7c9f in all of 356 hostile scenarios. Of those, 220 had pauses, 332 also ran on threads or in processes, and 54 were resumed.
 `kestrel` and `kestrel-pinned` have their reference digests under DCQCN.
 
 ## A timer that does nothing can still change a result
