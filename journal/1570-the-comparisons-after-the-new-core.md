@@ -3,6 +3,7 @@
 ## The question
 
 The packet core was replaced after 8e71031c. Do the comparisons with hardware, with other simulators and with published jobs still hold? All were repeated with a release build of d2cb7c9f.
+A later development build then printed the same tables for hardware, HPCC's ns-3, SimAI and uet-htsim's modes `trim` and `pfc`, and the same time for DeepSeek-V3.
 
 ## The result
 

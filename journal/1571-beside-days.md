@@ -27,8 +27,10 @@ Both are release builds with Rust 1.95, and ours is of d2cb7c9f. The figures are
 |---|---|---|---|---|
 | Permutation | Five times as many runnable threads as cores | 4.37, 2.27, 2.85, 4.55 | 30.4, 23.5, 23.7, 29.7 | 76.8, 53.3, 80.4, 54.8 |
 | Collectives | The same | 4.58, 4.15, 4.34, 4.40 | 36.9, 37.1, 36.9, 37.0 | 61.4, 61.5, 71.3, 57.9 |
+| Permutation | Two to three times as many | 3.96, 3.86, 2.91 | 26.2, 23.1, 27.4 | 52.3, 48.1, 46.6 |
+| Collectives | The same | 3.79, 3.57, 3.74 | 30.4, 31.0, 29.8 | 58.3, 58.3, 54.1 |
 
-Within a round, Days' faster engine took 6.5 to 10.4 times our CPU time on the permutation, and 8.1 to 8.9 times on the collectives.
+Within a round, Days' faster engine took 6.0 to 10.4 times our CPU time on the permutation, and 8.0 to 8.9 times on the collectives. No round had an idle machine, and the same command of ours varied by a factor of two.
 
 ## What this does not show
 
