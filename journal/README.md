@@ -170,6 +170,11 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1321 [Tiers side by side, and partitions by rail](1321-tiers-side-by-side.md)
 - 1322 [What the tuner mistook, and other waste around the steps](1322-what-the-tuner-mistook.md)
 - 1323 [What is left between the threads and their goals](1323-what-is-left-between-threads-and-their-goals.md)
+- 1530 [Around the packets](1530-around-the-packets.md)
+- 1540 [The cost of a pause](1540-the-cost-of-a-pause.md)
+- 1541 [Three changes to the packet path that gained nothing](1541-three-changes-that-gained-nothing.md)
+- 1542 [What is left between Kestrel and its goals](1542-what-is-left-on-kestrel.md)
+- 1571 [Beside Days 2.0](1571-beside-days.md)
 
 ## The fluid and sampled engines
 
@@ -238,6 +243,12 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1380 [The chance of a stall](1380-the-chance-of-a-stall.md)
 - 1381 [Going on until it is known](1381-going-on-until-it-is-known.md)
 - 1382 [The widths after these changes, and the second half](1382-widths-and-results.md)
+- 1500 [The rates that spans inherit](1500-the-rates-that-spans-inherit.md)
+- 1501 [Catching up](1501-catching-up.md)
+- 1520 [Batches of additions, and why bundles stay as they are](1520-batches-of-additions.md)
+- 1521 [Windows and pauses in the share done](1521-the-share-done.md)
+- 1522 [Huge pages that wear away](1522-huge-pages-that-wear-away.md)
+- 1580 [The hall to its end](1580-the-hall-to-its-end.md)
 
 ## Metrics, verdicts, causes and pages
 
@@ -290,6 +301,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - 334 [Fewer runs for Kestrel, and larger puzzles](334-fewer-runs-and-larger-puzzles.md)
 - 541 [Cuts for every load](541-cuts-for-every-load.md)
 - 810 [The cut that costs sixteen timeouts](810-the-cut-that-costs-sixteen-timeouts.md), superseded by [911](911-a-nak-for-each-overtaken-packet.md)
+- 1572 [The Kestrel study with newer hardware](1572-the-kestrel-study-with-newer-hardware.md)
 
 ## Imports, exports and calibration
 
@@ -437,3 +449,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1280 [A review of the tests that changed with the new packet core](1280-review-of-changed-tests.md)
 - 1460 [A shorter manual](1460-the-manual.md)
 - 1461 [A library for shell scripts, and cycles between files](1461-shell-parsers-and-cycles.md)
+- 1550 [The round, checked from outside at commit d2cb7c9f](1550-the-round-checked-from-outside.md)
+- 1560 [Saying each thing once](1560-saying-each-thing-once.md)
+- 1590 [The manual and its promises, from outside](1590-the-manual-and-its-promises-from-outside.md)
+- 1570 [The comparisons, after the new packet core](1570-the-comparisons-after-the-new-core.md)

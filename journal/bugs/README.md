@@ -301,6 +301,10 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A fluid run surely failed a read tail that packets meet under HPCC](fluid-run-surely-fails-a-read-tail-under-hpcc.md)
 - [Full coverage surely passed "no overflow" where packets overflow](full-coverage-misses-an-overflow-after-a-drift.md)
 - [Estimates surely passed a job's median slowdown that packets missed](estimates-miss-the-slowdown-of-short-slices.md)
+- [Full coverage kept a timeout that only the fluid model had](full-coverage-keeps-a-timeout-of-the-fluid-model.md)
+- [Full coverage left out the luck of marks and of losses](full-coverage-leaves-out-luck.md)
+- [Full coverage surely failed a ring that meets incasts, and that packets pass](full-coverage-underrates-a-ring-that-meets-incasts.md)
+- [Stored estimates of the earlier model got sure marks](stored-estimates-of-the-earlier-model-get-sure-marks.md)
 
 ## Metrics, verdicts, causes and pages
 
@@ -927,6 +931,8 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [The test of a partial fetch raced with its run](test-of-a-partial-fetch-races-with-its-run.md)
 - [A sampled run was called too large without a try on one core](sampled-run-is-too-large-before-its-pass-begins.md)
 - [An outage in the middle of a move counted as two losses](an-outage-during-a-move-counts-twice.md)
+- [An earlier look of automatic seeds kept its answer on a cluster's page](an-earlier-look-of-automatic-seeds-keeps-its-answer.md)
+- [`cluster status` ignored `FABRIC_BENCH_CLUSTER`](cluster-status-ignores-the-variable.md)
 
 ## The live fabric
 

@@ -17,7 +17,7 @@ const MAX_WORKERS_SHOWN: usize = 32;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A local cluster's folder (default: cluster, unless --cluster is given)
+    /// A local cluster's folder (default: cluster, unless --cluster or its variable names one)
     #[arg(long, value_name = "DIR")]
     dir: Option<PathBuf>,
     #[command(flatten)]
@@ -28,8 +28,8 @@ pub struct Args {
 }
 
 pub fn status(args: &Args) -> Outcome {
-    let status = match (&args.dir, &args.cluster.cluster) {
-        (None, Some(_)) => args.cluster.open()?.call(&GetStatus {})?,
+    let status = match (&args.dir, args.cluster.path()) {
+        (None, Ok(_)) => args.cluster.open()?.call(&GetStatus {})?,
         (dir, _) => Folder::new(dir.as_deref().unwrap_or(USUAL_DIR.as_ref()))?.status()?,
     };
     if args.json { print_json(&status) } else { print_line(text(&status)) }

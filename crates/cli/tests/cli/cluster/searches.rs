@@ -67,6 +67,7 @@ fn every_command_that_simulates_obeys_the_environment_and_says_where_it_runs() {
         );
         assert!(cluster.runs().len() > before, "{command}");
     }
+    call("c/cluster.toml", "cluster status").prints("up, leads etcd");
     call("c/cluster.toml", "sweep --watch there-1").prints("runs done");
     call("c/cluster.toml", "run here-0 --resume").complains("Running on this machine although");
 }
