@@ -124,6 +124,11 @@ pub(crate) fn at_full_coverage(
         estimation.possible_timeout_ns = faults::find(evidence, &mut gaps).as_nanos();
         gaps.0.retain(|it| it.effects != ANY_SPEED && !it.effects.contains(&Effect::OutsideHalls));
     }
+    gaps.add_if(
+        fabric.settings.routing.balance.has_flowlets(),
+        "a hand-over has no state of switches, so each span chooses the paths of flowlets afresh",
+        ANY_SPEED,
+    );
     // Spans draw other marks and other bit errors than a packet run does.
     cuts::find(fabric, evidence.usage, &mut gaps);
     let mut of_bit_errors = Gaps::default();

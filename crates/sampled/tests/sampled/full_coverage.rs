@@ -423,3 +423,19 @@ fn time_paused_is_not_surely_nothing_if_the_fluid_model_had_pauses() {
     assert!(exact > 0.2 && figure == 0.0, "{figure} for {exact}");
     assert!(interval(&full, Metric::PausedShare)[1] >= exact);
 }
+
+#[test]
+fn an_interval_allows_for_the_other_paths_of_flowlets() {
+    let text = "seed = 152210
+        topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 4, rate = '100Gbps' }
+        training = [{ ranks = '17,24,15,25,21,13,3,14', bytes = '8MiB', iterations = 2, collective = 'all-gather', compute = '500us' }]
+        reads = [{ servers = '15,13,5,26,12,27,3,14,22,20,0,2', clients = '10,9,6,21', count = 1, bytes = '4kB', every = '2ms', priority = 4 }]
+        priorities.lossless = [3, 4]
+        routing = { balance = 'adaptive-flowlet', flowlet_gap = '256us' }
+        span = '200us'";
+    let [packets, full] = [&[][..], &FULL[..2]].map(|it| run_under("swift", text, it));
+    let [exact, figure] =
+        [&packets, &full].map(|it| it.metrics.get(Metric::CollectiveTime).unwrap());
+    assert!(figure > 1.5 * exact, "{figure} for {exact}");
+    assert!(interval(&full, Metric::CollectiveTime)[0] <= exact);
+}
