@@ -38,12 +38,16 @@ pub(super) fn interval(
         // What only one span has had, and not from the start of the run, may be luck or an inherited error.
         let places = Vec::from_iter(seams.iter().positions(|it| events(it) > 0));
         let is_share = matches!(metric, PausedShare | PausedShareMax);
+        let has_fluid_pauses = seams.iter().any(|it| it.longest_fluid_pause_ns > 0);
+        let is_unconfirmed = matches!(metric, PauseFrames | LongestPause) && !has_fluid_pauses;
         match places[..] {
             // A queue that fills slowly may need longer than a span to reach XOFF.
-            [] if is_share && seams.iter().any(|it| it.longest_fluid_pause_ns > 0) => {}
+            [] if is_share && has_fluid_pauses => {}
             [] => return ([figure; 2], None),
             _ if is_share => {}
             [only] if only > 0 => return ([0.0, f64::INFINITY], None),
+            // Only packets that began in the fluid model's state have had pauses, which may be of that start.
+            [first, ..] if first > 0 && is_unconfirmed => return ([0.0, f64::INFINITY], None),
             _ if figure == 0.0 => return ([0.0, f64::INFINITY], None),
             _ => {}
         }

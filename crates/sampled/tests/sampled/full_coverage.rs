@@ -439,3 +439,20 @@ fn an_interval_allows_for_the_other_paths_of_flowlets() {
     assert!(figure > 1.5 * exact, "{figure} for {exact}");
     assert!(interval(&full, Metric::CollectiveTime)[0] <= exact);
 }
+
+#[test]
+fn pauses_that_only_later_spans_had_are_not_sure() {
+    let text = "seed = 151079
+        topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 2, rate = '25Gbps' }
+        nic = { rto = '1ms', cnp_priority = 3, recovery = 'selective-repeat' }
+        reads = [{ servers = '6,3,7,12,31,8,13,21,17,27,15,2,1,29,4,24,10,18,20,11', clients = '25,30', count = 6, bytes = '64KiB', within = '70ms' }]
+        background = [{ hosts = '17,27,15,2,1,29,4,24', load = 0.05, duration = '70ms', bytes = '2MB' }]
+        jobs = [{ ranks = '9,0,28,14,6,3,7,12,31,8,13,21,17,27,15,2', model = { parameters = 4e6, layers = 4, hidden = 512, sequence = 256, experts = 16, experts_per_token = 2, expert_parameters = 3e6 }, parallelism = { expert = 8 }, routing = { imbalance = 3 }, compute = { forward = '3ms' }, iterations = 4 }]
+        faults = [{ kind = 'slow_link', a = 'leaf-0', b = 'spine-0', rate = '2500Mbps', at = '4292us' }]
+        span = '20ms'";
+    let [packets, full] = [&[][..], &FULL[..2]].map(|it| run_under("dcqcn-paper", text, it));
+    assert!(full.summary.seams().iter().filter(|it| it.longest_pause_ns > 0).count() > 1);
+    for metric in [Metric::PauseFrames, Metric::LongestPause] {
+        assert_eq!((packets.metrics.get(metric), interval(&full, metric)[0]), (Some(0.0), 0.0));
+    }
+}
