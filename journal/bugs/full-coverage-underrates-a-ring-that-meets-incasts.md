@@ -37,7 +37,8 @@ The width was scaled by the drift within spans, which cannot see an error that b
 1. Each span compares the rates that its packets have at the next hand-over with those that the fluid model hands over. That difference scales the width, for as much of the traffic as comes while it lasts. [Journal 1500](../1500-the-rates-that-spans-inherit.md) has the options.
 2. A run at full coverage that ends unsure is done again with packets, within `max_exact_work`, as any other sampled run is.
 
-The mark of the example is now that of packets, and its figures are exact. **In a run that is too large for `max_exact_work`, the figure is as before and such a mark is only unsure.**
+If that mark decides the verdict, it is now that of packets, and the figures are exact. **It is only unsure in a run that is too large for `max_exact_work`, or that surely fails another requirement.**
+`starter` at this load does miss its limit on reads, so the example as it was filed has 4.79 GB/s, in an interval of 3.15 to 7.29.
 Spans that run side by side cannot have the packets' rates, because those depend on the span before.
 
 ## Tests
