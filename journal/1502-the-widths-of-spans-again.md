@@ -18,13 +18,13 @@ An error is the distance from the range of three exact runs. The misses are of t
 
 The tails of both halves, and the bandwidths and checkpoints of the second, are further off than [before](1362-intervals-from-the-drift.md). We did not find out why.
 
-That entry does not name its two contradicted marks. These are the first half's figures that are off by more than their limits' distance, and have no gap:
+That entry does not name its two contradicted marks. These are the first half's bandwidths that are off by over 25%. The iterations that are off by over 5% have intervals that hold.
 
 | Figure, under DCQCN | Exact, GB/s | Spans | Interval | Mark for a limit 25% below |
 |---|--:|--:|---|---|
 | `finetune` of `hall-04` | 52.8 to 53.5 | 26.0 | 10.8 to 62.7 | Unsure |
 | `finetune` of `hall-41` | 22.3 to 23.4 | 11.0 | 6.7 to 18.0 | Unsure, since the limit is 17.4. The old table contradicted it |
-| `research` of `hall-11` | 37.4 to 48.7 | 61.1 | 37.4 to 100 | |
+| `research` of `hall-11` | 37.4 to 48.7 | 61.1 | 37.4 to 100 | The interval holds |
 
 **Neither of the first two figures was made right, and the interval of `hall-41` still misses.** Both have [collisions at the fluid model's times](1360-spans-that-supply-the-tables.md#known-errors).
 Leaving out the slowest collective would give 52 for `hall-04`, but only 13 for `hall-41`, so that was not built.
