@@ -43,5 +43,5 @@ These are the scenarios of [the outside check](1475-outside-check-of-spans-and-t
 | New | 100 | 0 of 692 | 272 | 1 of 3,472 |
 
 In the last row, 79% of the long scenarios' marks were unsure, and 48% of the small ones'. The outside check had 67 to 72%, and 38%.
-The last contradiction is [open](../known-issues/estimates/short-spans-underrate-the-longest-pause/README.md), and [a patch](patches/1502-the-longest-pause-of-spans.patch) widens that interval.
+The last contradiction was [a pause that outlasts a span](bugs/short-spans-underrate-the-longest-pause.md).
 Each round found a new kind, so more are likely.

@@ -249,6 +249,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1521 [Windows and pauses in the share done](1521-the-share-done.md)
 - 1522 [Huge pages that wear away](1522-huge-pages-that-wear-away.md)
 - 1580 [The hall to its end](1580-the-hall-to-its-end.md)
+- 1502 [The widths of spans, fitted again](1502-the-widths-of-spans-again.md)
+- 1510 [Unequal paths in halls](1510-unequal-paths-in-halls.md)
 
 ## Metrics, verdicts, causes and pages
 

@@ -305,6 +305,9 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [Full coverage left out the luck of marks and of losses](full-coverage-leaves-out-luck.md)
 - [Full coverage surely failed a ring that meets incasts, and that packets pass](full-coverage-underrates-a-ring-that-meets-incasts.md)
 - [Stored estimates of the earlier model got sure marks](stored-estimates-of-the-earlier-model-get-sure-marks.md)
+- [Spans that are shorter than a pause surely passed a limit on the longest pause](short-spans-underrate-the-longest-pause.md)
+- [Windows closed the gap of a slow uplink that was a bottleneck](windows-answer-for-a-slow-uplink.md)
+- [An estimate surely passed a peak queue under `doca-rtt`](peaks-under-rtt-probes.md)
 
 ## Metrics, verdicts, causes and pages
 

@@ -82,6 +82,10 @@ pub(super) fn interval(
     let [low, high] =
         width.map_or([0.0, f64::INFINITY], |it| evidence.ends(it).map(|end| end - offset));
     let is_at_most_one = matches!(metric, PausedShare | PausedShareMax | Fairness | FairnessMin);
+    // A pause that crosses a seam is cut there, but the span or the fluid model has seen more of it.
+    let pauses = seams.iter().map(|it| it.longest_pause_ns.max(it.longest_fluid_pause_ns) as f64);
+    let uncut = pauses.filter(|_| metric == LongestPause && figure > 0.0).fold(figure, f64::max);
+    let high = if uncut > figure { high * uncut / figure } else { high };
     let high = if is_at_most_one { high.min(figure.max(1.0)) } else { high };
     ([low.max(0.0), high], width.is_none_or(Width::is_for_any_run).then_some(figure))
 }

@@ -456,3 +456,16 @@ fn pauses_that_only_later_spans_had_are_not_sure() {
         assert_eq!((packets.metrics.get(metric), interval(&full, metric)[0]), (Some(0.0), 0.0));
     }
 }
+
+#[test]
+fn an_interval_allows_for_a_pause_that_outlasts_a_span() {
+    let text = "seed = 154163
+        topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 4, rate = '25Gbps' }
+        reads = [{ servers = '12,28,14,13,17,29,23,16,19,20,26,25', clients = '6,8', count = 12, bytes = '1MiB', every = '300us' }]
+        packet.payload = '9000B'
+        span = '200us'";
+    let [packets, full] = both_of(text, &[]);
+    assert!(
+        Some(interval(&full, Metric::LongestPause)[1]) >= packets.metrics.get(Metric::LongestPause)
+    );
+}
