@@ -49,6 +49,8 @@ pub(crate) struct Board {
     pub has_disconnected: Flag,
     /// Send: whether the data or the ACKs of a QP have had a link that corrupts bits at some time.
     pub has_corruption: Flag,
+    /// Send: whether a unit has taken turns on its QP with the units of a ring, by tag modulo [`TAG_BUCKETS`].
+    pub has_yielded_to_ring: Vec<Flag>,
 }
 
 /// It fills one cache line.
@@ -168,6 +170,7 @@ impl Board {
             late_round_trips: vec![LateRoundTrips::default(); TAG_BUCKETS],
             has_disconnected: Flag::default(),
             has_corruption: Flag::default(),
+            has_yielded_to_ring: vec![Flag::default(); TAG_BUCKETS],
         }
     }
 

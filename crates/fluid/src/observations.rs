@@ -39,6 +39,7 @@ pub struct Observations {
     /// several rails of a rail-only fabric.
     pub sprays_unevenly: bool,
     late_round_trips: Vec<Lateness>,
+    has_yielded_to_ring: Vec<bool>,
 }
 
 /// The round trips of some messages that took over half of their QPs' timeouts. All is zero if there was none.
@@ -104,7 +105,13 @@ impl Observations {
             most_qps_at_a_leaf: qps.into_values().max().unwrap_or(0),
             sprays_unevenly: sprays_over_rails || net.links.are_uneven(topology, net.step),
             late_round_trips: late.collect(),
+            has_yielded_to_ring: board.has_yielded_to_ring.iter().map(|it| it.get()).collect(),
         }
+    }
+
+    /// Returns whether a unit whose tag has this id has taken turns on its QP with the units of a ring.
+    pub fn has_yielded_to_ring(&self, tag: usize) -> bool {
+        self.has_yielded_to_ring[tag % TAG_BUCKETS]
     }
 
     /// Returns the lateness of the messages whose tag has this id.

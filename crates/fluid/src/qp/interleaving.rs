@@ -7,6 +7,7 @@
 use fabric_model::workload::ReadyMessage;
 
 use super::{Posted, Qp};
+use crate::board::TAG_BUCKETS;
 use crate::context::Context;
 
 impl Posted {
@@ -35,16 +36,32 @@ impl Qp {
         let window_of = |it: &Posted| it.ready.window().map(|bytes| cx.net.on_wire(bytes));
         let mut new = self.messages.pop_back().expect("a message has been posted");
         let (bytes, own_window) = (cx.net.on_wire(new.ready.message.bytes), window_of(&new));
+        let of_ring = new.ready.window_of_ring(&cx.net.fabric.loads).map(|it| cx.net.on_wire(it));
+        let in_round = own_window.or(of_ring).unwrap_or(0);
         let mut from = first.checked_sub(1).map_or(0, |it| self.messages[it].end).max(self.sent);
+        // Earlier messages that have moved in among a unit's slices take none of its window.
+        let tag = self.messages[first].ready.message.tag;
+        let earlier = self.messages.range(self.sending as usize..first);
+        let moved_in: u64 = earlier
+            .filter(|it| it.ready.message.tag != tag)
+            .map(|it| cx.net.on_wire(it.ready.message.bytes).min(it.end - self.sent))
+            .sum();
         let mut left = bytes;
         for index in first..self.messages.len() {
             let unit = &mut self.messages[index];
             let window = window_of(unit).expect("only units with a window yield");
+            if of_ring.is_some() {
+                cx.board.has_yielded_to_ring[unit.ready.message.tag.0 as usize % TAG_BUCKETS]
+                    .set(true);
+            }
             let rest = unit.end + (bytes - left) - from;
             // What the unit sends meanwhile. A message without a window waits only for the slices that have been posted.
+            // A ring posts more at once than NCCL's window would let it, so the unit also has a turn for each such window.
             let meanwhile = match own_window {
                 Some(own) => left.div_ceil(own) * window,
-                None => (self.sent + window).saturating_sub(from),
+                None => (self.sent + moved_in + window)
+                    .saturating_sub(from)
+                    .max(of_ring.map_or(0, |own| left * window / own)),
             };
             if meanwhile < rest {
                 new.end = from + meanwhile + left;
@@ -52,9 +69,9 @@ impl Qp {
                 self.messages.range_mut(index..).for_each(|it| it.end += bytes);
                 return self.messages.insert(index, new);
             }
-            left -= (rest.saturating_sub(1) / window * own_window.unwrap_or(0)).min(left - 1);
+            left -= (rest.saturating_sub(1) / window * in_round).min(left - 1);
             unit.end += bytes - left;
-            unit.window_of_others = own_window.unwrap_or(0) as u32;
+            unit.window_of_others = in_round as u32;
             from = unit.end;
         }
         self.messages.push_back(new);

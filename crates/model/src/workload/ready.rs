@@ -182,6 +182,15 @@ impl ReadyMessage {
             .then(|| Bytes(self.message.bytes.0.div_ceil(count.into()) * u64::from(window)))
     }
 
+    /// If this is a unit of a ring, returns how many bytes of such units NCCL's window would let a packet run post at a time.
+    pub fn window_of_ring(&self, loads: &[Load]) -> Option<Bytes> {
+        let (Role::Dilated { count, .. } | Role::JoinedStep { count, .. }) = self.role else {
+            return None;
+        };
+        let window = launch_of(loads, self.message.id).expect(ONLY_COLLECTIVES).window();
+        Some(Bytes(self.message.bytes.0.div_ceil(count.into()).max(1) * u64::from(window)))
+    }
+
     /// If this is a unit of a dilated ring, returns how many more times than a slice it must take the latency
     /// of its way.
     #[inline]

@@ -12,7 +12,7 @@
 //! | `buffers` | Whether a switch can run out of room |
 //! | `cuts` | What an unlucky ECN mark can cost |
 //! | `late` | What the timeouts of queued packets can cost |
-//! | `resolution` | What happens in less than a step |
+//! | `resolution` | What happens in less than a step, or within a coarse unit |
 //! | `windows` | What packets did in the windows |
 //! | `waiting` | Which loads a delay of another reaches |
 //!
@@ -82,6 +82,7 @@ pub(crate) fn find(evidence: &Evidence<'_>) -> Estimation {
     settings::find(&experiment.fabric, usage, &mut gaps);
     late::find(experiment, usage, &mut gaps);
     resolution::find(&experiment.fabric, usage, &mut gaps);
+    resolution::of_units(experiment, usage, &mut gaps);
     windows::find(evidence, &mut gaps);
     // A figure is given the first reason that moves it, and a fault is the likeliest cause of what windows have shown.
     let others = gaps.0.len();

@@ -1,11 +1,24 @@
-//! What happens in less than a step of the fluid model, and so cannot be resolved by it.
+//! What happens in less than a step of the fluid model or within one of its units, and so cannot be resolved by it.
 
-use fabric_model::Fabric;
 use fabric_model::fault::FaultKind;
+use fabric_model::{Experiment, Fabric};
+use fabric_records::{Effect, Gap};
 
 use super::buffers::pool_of;
 use super::usage::{SwitchUsage, Usage};
+use super::waiting::names_delayed_by;
 use super::{ANY_SPEED, FABRIC_ERROR, Gaps};
+use crate::survey::MAX_TAGS;
+
+/// A ring's units are larger than its slices, so other traffic on its QPs waits longer for them than with packets. A window
+/// cannot show that, since it turns those units back into slices and inherits the lateness of the ranks.
+pub(super) fn of_units(experiment: &Experiment, usage: &Usage, gaps: &mut Gaps) {
+    let tags = (0..MAX_TAGS).take(experiment.tags.len());
+    let tags = tags.filter(|&it| usage.observed.has_yielded_to_ring(it as usize));
+    let reason =
+        "sends share their QPs with a ring, which holds them up for longer in the fluid model";
+    gaps.add_for(Gap::new(reason, &[Effect::Better]), names_delayed_by(tags, experiment));
+}
 
 pub(super) fn find(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
     let (step, watchdog) = (usage.observed.step, &fabric.settings.watchdog);

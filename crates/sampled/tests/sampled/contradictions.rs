@@ -1,6 +1,7 @@
 //! Scenarios in which luck, or something that no window shows, takes packets far from the estimates.
 
 use fabric_measure::Metric::{self, *};
+use fabric_measure::MetricKey;
 
 use crate::gaps::{FLUID, SAMPLED, interval, run_under};
 
@@ -416,6 +417,33 @@ fn two_jobs_take_turns_on_the_qps_that_they_share() {
     assert_right("dctcp", &(text + loads), CollectiveTime, 1.2);
 }
 
+/// The all-to-all still waits for the large units that the ring has posted before it, which the factors allow for.
+#[test]
+fn a_ring_does_not_starve_an_all_to_all_on_the_qps_that_they_share() {
+    // The second ring has many slices in a unit.
+    for (last, of_ring, bytes, factor) in
+        [(3, "512MiB", "32MiB", 1.25), (63, "128MiB", "8MiB", 3.0)]
+    {
+        let text = format!(
+            "topology = {{ kind = 'star', hosts = {hosts}, rate = '100Gbps' }}
+            nccl.p2p_net_chunksize = '16KiB'
+            training = [
+                {{ tag = 'ring', ranks = '0-{last}', bytes = '{of_ring}', iterations = 1 }},
+                {{ tag = 'experts', ranks = '0-3', bytes = '{bytes}', iterations = 1, collective = 'all-to-all', start = '1ms' }},
+            ]",
+            hosts = last + 1
+        );
+        let key = MetricKey::of_load("experts", CollectiveTime);
+        let runs = [&[], FLUID].map(|it| run_under("dcqcn", &text, it));
+        let [exact, fluid] = runs.each_ref().map(|it| it.metrics.get(key.clone()).unwrap());
+        assert!((exact / factor..=exact * factor).contains(&fluid), "{fluid} for {exact}");
+        let [low, high] = interval(&runs[1], key);
+        assert!((low..=high).contains(&exact), "{low} to {high} for {exact}");
+        let [low, _] = interval(&runs[1], MetricKey::of_load("ring", CollectiveTime));
+        assert!(low > 0.0);
+    }
+}
+
 #[test]
 fn the_part_of_a_read_in_a_window_does_not_have_the_share_of_the_whole() {
     let text = "seed = 971260
@@ -469,7 +497,7 @@ fn the_pauses_that_a_window_inherits_set_no_lower_end_for_the_share_of_a_job() {
         training = [{ ranks = '15,0,5,19', bytes = '2048KiB', iterations = 2, compute = '2000us' }]
         faults = [{ kind = 'crash', a = 2, at = '1379us', for = '100us' }]
         requirements.training.paused_share = 'under 26%'";
-    let key = fabric_measure::MetricKey::of_load("training", PausedShare);
+    let key = MetricKey::of_load("training", PausedShare);
     let exact = run_under("dcqcn", text, &[]).metrics.get(key.clone()).unwrap();
     let [low, high] = interval(&run_under("dcqcn", text, SAMPLED), key);
     assert!((low..=high).contains(&exact), "{low} to {high} for {exact}");

@@ -216,6 +216,11 @@ impl Launch<'_> {
         ready
     }
 
+    /// Returns how many slices of a connection may be in flight.
+    pub(crate) fn window(&self) -> u32 {
+        Transport::new(self).schedule.window
+    }
+
     /// See [`ReadyMessage::ids_per_channel`].
     pub(crate) fn ids_per_channel(&self) -> u64 {
         let schedule = Transport::new(self).schedule;
