@@ -42,6 +42,10 @@ Errors of over 60% are left out. The exposed communication of `hall-45` went fro
 
 The all-to-all is still too slow, probably since it waits once for all the units that the ring has already posted. Hence the gap, which has no constant.
 
+`hall-16k` itself was not run again. Its first stage alone, with 512 ranks and one micro-batch on the same fabric, had all-to-alls of 30 to 35 ms in the backward pass. They now take 15 to 20 ms, the iteration takes 397 ms in place of 410, and the job has the gap.
+But about 55 of the hall's 138 ms arise before the last backward pass, where two all-to-alls of the first forward pass take 30 to 38 ms. The job alone does not show that, and the change did not move its first 150 ms.
+Those all-to-alls probably wait for a rank whose all-gather is late, since the longest took 65 ms for 43 with packets. That was not traced.
+
 The job below is still 62% too long, and that was not traced. The fluid model had 1,085 pauses in it before the change, for 3 with packets. Its all-to-alls are up to twice as long before any ring overlaps them, and so are its last rings.
 So it probably also tips into lasting congestion under DCQCN, and the gap covers that only because the job shares QPs. A packet run takes two CPU-minutes.
 
