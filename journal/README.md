@@ -251,6 +251,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1580 [The hall to its end](1580-the-hall-to-its-end.md)
 - 1502 [The widths of spans, fitted again](1502-the-widths-of-spans-again.md)
 - 1510 [Unequal paths in halls](1510-unequal-paths-in-halls.md)
+- 1595 [All-to-alls behind rings](1595-all-to-alls-behind-rings.md)
 
 ## Metrics, verdicts, causes and pages
 

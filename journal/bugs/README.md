@@ -308,6 +308,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [Spans that are shorter than a pause surely passed a limit on the longest pause](short-spans-underrate-the-longest-pause.md)
 - [Windows closed the gap of a slow uplink that was a bottleneck](windows-answer-for-a-slow-uplink.md)
 - [An estimate surely passed a peak queue under `doca-rtt`](peaks-under-rtt-probes.md)
+- [A ring starved an all-to-all on the QPs that they share](ring-starves-an-all-to-all-on-shared-qps.md)
 
 ## Metrics, verdicts, causes and pages
 
