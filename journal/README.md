@@ -455,4 +455,5 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1550 [The round, checked from outside at commit d2cb7c9f](1550-the-round-checked-from-outside.md)
 - 1560 [Saying each thing once](1560-saying-each-thing-once.md)
 - 1590 [The manual and its promises, from outside](1590-the-manual-and-its-promises-from-outside.md)
+- 1600 [The last check from outside, at commit cf163d05](1600-the-last-check-from-outside.md)
 - 1570 [The comparisons, after the new packet core](1570-the-comparisons-after-the-new-core.md)
