@@ -136,6 +136,16 @@ impl ServerClient {
         .await
     }
 
+    /// Reads that server's own copy of a file into memory.
+    pub async fn read_own(&self, hash: Hash) -> Result<Vec<u8>> {
+        let read = async { self.open(OWN_FILES, hash).await?.map_ok(Vec::from).try_concat().await };
+        let contents = self.with_health_checks(read).await?;
+        let damaged = || format!("file {} arrived with another checksum", hash.short());
+        (Hash::of(&contents) == hash)
+            .then_some(contents)
+            .ok_or_else(|| Kind::MissingFile.because(damaged()))
+    }
+
     async fn open(&self, route: &str, hash: Hash) -> Result<impl Stream<Item = Result<Bytes>>> {
         let request = self.request(Method::GET, &format!("{route}/{hash}"), LONG_DEADLINE);
         Ok(body_of(send(request).await?))

@@ -90,9 +90,23 @@ impl Server {
     }
 
     pub(super) async fn read_file(&self, file: Hash) -> Result<Vec<u8>> {
-        self.ensure_local_copy(file, self.file.index()).await?;
         let path = self.store.path(file);
-        run_blocking(move || std::fs::read(&path).at(&path)).await
+        let own = async {
+            self.ensure_local_copy(file, self.file.index()).await?;
+            run_blocking(move || std::fs::read(&path).at(&path)).await
+        };
+        match own.await {
+            // A full store cannot take a copy, and the scrub can remove a spare one before it is read.
+            Err(error) if matches!(error.kind, Kind::DiskFull | Kind::Local) => {
+                for server_client in self.peers() {
+                    if let Ok(contents) = server_client.read_own(file).await {
+                        return Ok(contents);
+                    }
+                }
+                Err(error)
+            }
+            read => read,
+        }
     }
 
     async fn plan(&self, jobs: &Arc<Jobs>) -> Result<Vec<PlannedRun>> {

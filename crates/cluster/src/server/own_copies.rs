@@ -193,7 +193,7 @@ impl Server {
     }
 
     /// The other servers that are in touch.
-    fn peers(&self) -> Vec<ServerClient> {
+    pub(super) fn peers(&self) -> Vec<ServerClient> {
         let replica = self.replica();
         replica.partners(self.uptime()).filter_map(|index| self.client_of(index).ok()).collect()
     }

@@ -251,7 +251,8 @@ async fn upload(State(server): Shared, Path(hash): Path<Hash>, body: Body) -> Re
 
 async fn download(State(server): Shared, Path(hash): Path<Hash>) -> Result<Body> {
     server.ensure_local_copy(hash, server.file.index()).await?;
-    download_own(State(server), Path(hash)).await
+    // The scrub can remove a spare copy at any moment, but only if other servers hold the file.
+    download_own(State(server), Path(hash)).await.map_err(|error| Kind::Unavailable.because(error))
 }
 
 async fn download_own(State(server): Shared, Path(hash): Path<Hash>) -> Result<Body> {

@@ -23,10 +23,16 @@ pub(super) fn find(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
         &[Effect::Trims],
     );
     let is_held_back = fabric.needs.depends_on_prompt_acks() || fabric.needs.granting.is_some();
+    let keeps_trimming = !is_held_back && at_any_switch(&|it| it.has_trimmed);
     gaps.add_if(
-        !is_held_back && at_any_switch(&|it| it.has_trimmed),
+        keeps_trimming,
         "senders keep a queue full that trims, and their phases decide whose packets get through",
         ANY_SPEED,
+    );
+    gaps.add_if(
+        keeps_trimming,
+        "no window limits the trimmed headers, whose queue the fluid model does not have",
+        ANY_OVERFLOW,
     );
     gaps.add_if(
         pauses && fabric.topology.has_valley(),

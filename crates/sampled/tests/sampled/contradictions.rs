@@ -619,3 +619,16 @@ fn full_coverage_allows_for_bit_errors_that_no_span_drew() {
     assert!(drops > 0.0 && full.metrics.get(Drops) == Some(0.0));
     assert!(interval(&full, Drops)[1] >= drops);
 }
+
+#[test]
+fn trimmed_headers_can_overflow_a_switch() {
+    let text = "seed = 1600700
+        profile = 'hpcc-ns3'
+        topology = { kind = 'star', hosts = 32, rate = '200Gbps' }
+        reads = [{ servers = '19,10,4,16,9,12,20,24,28,15,1,18', clients = '23,6', count = 4, bytes = '1MiB', within = '2ms' }]
+        priorities.lossless = []
+        nic.recovery = 'selective-repeat'
+        switch.trimming.enabled = true";
+    assert!(run_under("dcqcn", text, &[]).metrics.get(Overflow) > Some(0.0));
+    assert_held("dcqcn", text, Overflow);
+}

@@ -98,7 +98,9 @@ fn gaps_of_the_fluid_model_close_unless_a_drift_could_fill_a_queue() {
         assert!(fluid.summary.estimation.unwrap().gaps.len() > open);
         let mut gaps = full.summary.estimation.unwrap().gaps;
         let of_luck = gaps.extract_if(.., |it| matches!(it.effects[..], [Effect::Luck { .. }]));
-        assert_eq!(of_luck.count(), 1);
+        let of_luck = Vec::from_iter(of_luck);
+        let is_of_marks = |reason: &str| reason.contains("which packets are marked");
+        assert!(matches!(&of_luck[..], [gap] if is_of_marks(&gap.reason)), "{of_luck:?}");
         assert_eq!(gaps.len(), open, "{gaps:?}");
         assert!(gaps.iter().all(|it| it.reason.contains("switch.queue_limit")), "{gaps:?}");
         let overflow = full.sources[&Metric::Overflow.into()].interval.unwrap().map(|it| it.0);

@@ -508,3 +508,23 @@ fn with_full_disks_a_result_waits_and_is_not_called_saved() {
     let summary = cluster.test_dir.run_folder("o", "hpcc", 1).summary();
     assert_eq!((&summary["saved"], &summary["copies"]), (&true.into(), &2.into()));
 }
+
+#[test]
+fn a_full_server_hands_out_runs_whose_jobs_only_others_hold() {
+    let cluster = Cluster::with_workers(0);
+    let read = |file: &str| fs::read_to_string(cluster.test_dir.path(file)).unwrap();
+    let no_room = format!("keep_free_mb = 1_000_000_000\n{}", read("c/server-3.toml"));
+    cluster.test_dir.write("c/server-3.toml", no_room);
+    cluster.kill_server("server-3");
+    cluster.up(0);
+
+    let mut file: toml::Table = read("c/cluster.toml").parse().unwrap();
+    file["servers"].as_array_mut().unwrap().drain(..2);
+    cluster.test_dir.write("third.toml", toml::to_string(&file).unwrap());
+    let _worker =
+        cluster.test_dir.start("cluster worker --cluster third.toml --threads 1 --scratch worker");
+    wait_for("the worker to join", || (cluster.status().workers.len() == 1).then_some(()));
+
+    cluster.call("run scenario.toml --scheme hpcc --out o").exits(0);
+    assert_eq!(cluster.test_dir.run_folder("o", "hpcc", 1).summary()["copies"], 2);
+}

@@ -1,0 +1,9 @@
+# A fetch failed if its server dropped a spare copy at that moment
+
+With more servers than copies, `runs fetch` exited with 3 for one of 267 saved results, and said that its file was missing. The file's holders had it. [The last check](../1600-the-last-check-from-outside.md) found it, and commit 8e71031c has it too.
+
+A server makes sure of a copy in its own store, and then opens it. In between, the scrub could remove that copy as surplus. The error was one that a client takes as final.
+
+That error is now `Unavailable`, so the client asks again or elsewhere. A file that no server has is still called missing.
+
+No test of CI holds this, because the race takes up to a minute of requests to show. Its script is `known-issues/cluster/fetch-fails-while-a-server-drops-a-spare-copy/repro` at commit 0d8d716b.

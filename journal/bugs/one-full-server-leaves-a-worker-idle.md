@@ -1,0 +1,9 @@
+# One full server left the workers that call it idle
+
+A worker that happened to call a server with a full disk got no run of a new sweep, although the other servers had room. Nothing was lost. [The last check](../1600-the-last-check-from-outside.md) found it, and commit 8e71031c has it too.
+
+A server read a stored file only through its own store, so it first had to copy the sweep's jobs there. That failed, and it answered that there was no job.
+
+A server that cannot keep or read its own copy now reads another server's into memory, and checks its hash. This holds for all that a server reads itself: jobs, outlines, figures and reruns.
+
+The test is `a_full_server_hands_out_runs_whose_jobs_only_others_hold`.
