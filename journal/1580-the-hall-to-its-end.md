@@ -53,4 +53,4 @@ From a tenth of the run to nine tenths, the time left was 0.65 to 1.52 times the
 
 ## Full coverage
 
-[Journal 1581](README.md) has the third question.
+[Journal 1581](1581-the-hall-at-full-coverage.md) has the third question.

@@ -249,6 +249,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1521 [Windows and pauses in the share done](1521-the-share-done.md)
 - 1522 [Huge pages that wear away](1522-huge-pages-that-wear-away.md)
 - 1580 [The hall to its end](1580-the-hall-to-its-end.md)
+- 1581 [The hall at full coverage](1581-the-hall-at-full-coverage.md)
 - 1502 [The widths of spans, fitted again](1502-the-widths-of-spans-again.md)
 - 1510 [Unequal paths in halls](1510-unequal-paths-in-halls.md)
 - 1595 [All-to-alls behind rings](1595-all-to-alls-behind-rings.md)
