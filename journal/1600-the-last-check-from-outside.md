@@ -5,9 +5,9 @@ Someone who wrote none of the code checked the release program of the round's la
 
 | Fault | Found by | Breaks |
 |---|---|---|
-| [A sampled run surely passes an overflow of trimmed headers](../known-issues/estimates/sampled-run-passes-overflow-that-trimmed-headers-cause/README.md) | The estimates' campaign, case 1600700 | P12.3, P17.3, as do the two other open bugs of estimates |
-| [One full server leaves a worker idle](../known-issues/cluster/one-full-server-leaves-a-worker-idle/README.md) | The script of a fixed bug, whose sweep did not end | P6.12, P6.20 |
-| [A fetch fails while a server drops a spare copy](../known-issues/cluster/fetch-fails-while-a-server-drops-a-spare-copy/README.md) | The part `team`, in 1 of its last 267 fetches | P6.15, P6.5, P2.3 |
+| [A sampled run surely passes an overflow of trimmed headers](bugs/trimmed-headers-overflow-unseen.md) | The estimates' campaign, case 1600700 | P12.3, P17.3, as do the two other open bugs of estimates |
+| [One full server leaves a worker idle](bugs/one-full-server-leaves-a-worker-idle.md) | The script of a fixed bug, whose sweep did not end | P6.12, P6.20 |
+| [A fetch fails while a server drops a spare copy](bugs/fetch-fails-while-a-server-drops-a-spare-copy.md) | The part `team`, in 1 of its last 267 fetches | P6.15, P6.5, P2.3 |
 | Work resumed 18.7 s after the leader of a team's etcd was cut off, where 15 s are promised | The audit's part `own_etcd` | P6.12 |
 
 The judge counts the failed fetch against P2.3, on lost data, and we leave it so because that cluster's disks are gone. But the evidence is of a false denial. A server gives that message only just after it has checked its own copy,

@@ -309,6 +309,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [Windows closed the gap of a slow uplink that was a bottleneck](windows-answer-for-a-slow-uplink.md)
 - [An estimate surely passed a peak queue under `doca-rtt`](peaks-under-rtt-probes.md)
 - [A ring starved an all-to-all on the QPs that they share](ring-starves-an-all-to-all-on-shared-qps.md)
+- [A sampled run surely passed `overflow = "none"`, although trimmed headers overflowed the switch](trimmed-headers-overflow-unseen.md)
 
 ## Metrics, verdicts, causes and pages
 
@@ -937,6 +938,8 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [An outage in the middle of a move counted as two losses](an-outage-during-a-move-counts-twice.md)
 - [An earlier look of automatic seeds kept its answer on a cluster's page](an-earlier-look-of-automatic-seeds-keeps-its-answer.md)
 - [`cluster status` ignored `FABRIC_BENCH_CLUSTER`](cluster-status-ignores-the-variable.md)
+- [One full server left the workers that call it idle](one-full-server-leaves-a-worker-idle.md)
+- [A fetch failed if its server dropped a spare copy at that moment](fetch-fails-while-a-server-drops-a-spare-copy.md)
 
 ## The live fabric
 

@@ -6,4 +6,6 @@ A server read a stored file only through its own store, so it first had to copy 
 
 A server that cannot keep or read its own copy now reads another server's into memory, and checks its hash. This holds for all that a server reads itself: jobs, outlines, figures and reruns.
 
+A worker keeps to the servers that its file names. One whose file names only the full server now gets its runs, but still cannot save them. The bug's first script used such a file, and so did the first form of the test, so neither could pass.
+
 The test is `a_full_server_hands_out_runs_whose_jobs_only_others_hold`.

@@ -521,10 +521,15 @@ fn a_full_server_hands_out_runs_whose_jobs_only_others_hold() {
     let mut file: toml::Table = read("c/cluster.toml").parse().unwrap();
     file["servers"].as_array_mut().unwrap().drain(..2);
     cluster.test_dir.write("third.toml", toml::to_string(&file).unwrap());
-    let _worker =
+    let worker =
         cluster.test_dir.start("cluster worker --cluster third.toml --threads 1 --scratch worker");
-    wait_for("the worker to join", || (cluster.status().workers.len() == 1).then_some(()));
+    let run = cluster.start("run scenario.toml --scheme hpcc --out o");
+    let has_begun = || cluster.runs().iter().any(|it| !it.attempts.is_empty());
+    wait_for("the full server to hand out the run", || has_begun().then_some(()));
 
-    cluster.call("run scenario.toml --scheme hpcc --out o").exits(0);
+    // A worker keeps to the servers of its file, so only another one can save the result.
+    drop(worker);
+    cluster.up(1);
+    run.wait().exits(0);
     assert_eq!(cluster.test_dir.run_folder("o", "hpcc", 1).summary()["copies"], 2);
 }
