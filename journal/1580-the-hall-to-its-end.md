@@ -41,6 +41,8 @@ The same scheme and seed took 273 s and 6,540 CPU-seconds alone on that machine.
 | Time paused of `cache` | 19.4% | 19% | 0 to 49% | Unsure, and 3% from its limit |
 
 No mark is contradicted, and 109 of the 112 intervals hold. **The three that miss are the experts' iteration, its p99 and their exposed communication.** A limit of 1.6 s would have failed surely and wrongly.
+After [the change to shared QPs](1595-all-to-alls-behind-rings.md), the same run has 1.67 s for the experts, in an interval of 0 to 1.74 s. So the figure is still 7% too long, its interval holds, and the marks are as above.
+
 The bandwidth of `finetune` was 369 GB/s in the release, whose tuner chose trees and whose metric averaged rates.
 
 ## The hall with 2.7 times the traffic

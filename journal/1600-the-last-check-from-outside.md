@@ -1,7 +1,7 @@
 # The last check from outside, at commit cf163d05
 
 Someone who wrote none of the code checked the release program of the round's last change to it. All the checks began together, so the load average was 300 to 410 on 32 cores for ten minutes.
-**Of 265 promises, 203 were kept, 7 broken and 55 unchecked.** No message was lost, doubled or changed, and no result was changed. These four faults showed, and none is fixed. The first three are in commit 8e71031c too.
+**Of 265 promises, 203 were kept, 7 broken and 55 unchecked.** No message was lost, doubled or changed, and no result was changed. These four faults showed. The first three are in commit 8e71031c too, and were fixed after this check.
 
 | Fault | Found by | Breaks |
 |---|---|---|

@@ -32,6 +32,7 @@ Runs of over 100 GB keep shortcuts that smaller runs have lost, and the campaign
 - The packet campaign's seed 12803069 reports deadlocks that a run without a watchdog lacks.
 - `calibrate` judges whether a log determines a setting at the scenario's own value. From latencies of 0, it calls them undetermined by a test of 64 KiB, which it fits from 1 µs.
 - The model's broadcast inside a server is three times too slow at 8 to 16 MiB, against SuperBench's log of A100s.
+- At a load of about 340, work once resumed [18.7 s after](1600-the-last-check-from-outside.md) the leader of a team's etcd was cut off, where 15 s are promised. It was not traced, and has no script.
 - Ten targets for files, and all those for sockets, have not been fuzzed since before 578639dc.
 
 ## Where the outside checks are out of date

@@ -175,6 +175,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1541 [Three changes to the packet path that gained nothing](1541-three-changes-that-gained-nothing.md)
 - 1542 [What is left between Kestrel and its goals](1542-what-is-left-on-kestrel.md)
 - 1571 [Beside Days 2.0](1571-beside-days.md)
+- 1601 [The round against the release](1601-the-round-against-the-release.md)
 
 ## The fluid and sampled engines
 
