@@ -85,3 +85,7 @@ CPU seconds, one thread each, all 32 side by side.
 
 `validate corpus validation/halls/second` ran once more at cf163d05, after [the change to shared QPs](1595-all-to-alls-behind-rings.md). The sampled engine decided 159 of 256 marks, and none was contradicted.
 Nine figures in ten were within 1.1% for iterations, 7.9% for bandwidths and 14.0% for read tails. The last was 12.6% before that change.
+
+## The main job, on the last model
+
+Do the twelve sampled runs of `hall-16k` still take under 20 minutes, and decide as many marks? That needs 32 idle cores, so it is asked of a borrowed machine.
