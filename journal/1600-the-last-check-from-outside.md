@@ -1,7 +1,7 @@
 # The last check from outside, at commit cf163d05
 
 Someone who wrote none of the code checked the release program of the round's last change to it. All the checks began together, so the load average was 300 to 410 on 32 cores for ten minutes.
-**Of 265 promises, 203 were kept, 7 broken and 55 unchecked.** No message was lost, doubled or changed, and no result was changed. These four faults showed. The first three are in commit 8e71031c too, and were fixed after this check.
+**Of 265 promises, 203 were kept, 7 broken and 55 unchecked.** No message was lost, doubled or changed, and no result was changed. These four faults showed. The first three are in commit 8e71031c too, and [were fixed after this check](#after-the-fixes), two of them only in part.
 
 | Fault | Found by | Breaks |
 |---|---|---|
@@ -70,3 +70,21 @@ The changelog now accounts for [the four promises that had become weaker](1590-t
 | The tests of Slurm, of a cluster's pages and environment, and of the Kestrel study | They have a hostile variable or more assertions | Stricter |
 
 The other changes to tests only follow a type or a name. We ran the ring's four cases and a fifth under both estimates, and every interval held the figure of packets. The all-to-all's intervals begin at 0, so only their upper ends are tested.
+
+## After the fixes
+
+Someone else who wrote none of the code checked the release program with the three fixes. Only the parts below were repeated, once each.
+
+| Run | Faults | Result |
+|---|--:|---|
+| The promises' check: `cluster` and `team`, seed 160002 | 72 | 44 kept, none broken |
+| `team` and `moves`, seed 161004 | 56 | 41 kept, none broken |
+| The script whose sweep had stalled, 20 times | | All pass. 13 of 62 had stalled |
+| A worker with the whole file that calls the full server, 5 times | | All end within 0.6 s |
+| The script of the failed fetch | | No denial in 90 s |
+| The estimates' campaign, on case 1600700 and 200 new ones | | No mark contradicted, of 259 sure fluid and 2,194 sampled ones in the new cases |
+| The trimming scenario with 30 servers, six schemes and three buffers | | **7 of 18 surely pass an overflow** |
+| A worker whose file names only the full server | | **It holds its runs** |
+
+Both seeds use a team's own etcd, and the first gave other faults than before. The audit's part `own_etcd` was not repeated.
+So P2.3, P6.5 and P6.15 are now kept. P6.12, P6.20, P12.3 and P17.3 are still broken, by the four known issues and the 18.7 s. **That makes 206 kept, 4 broken and 55 unchecked.**
