@@ -89,3 +89,6 @@ Nine figures in ten were within 1.1% for iterations, 7.9% for bandwidths and 14.
 ## The main job, on the last model
 
 Do the twelve sampled runs of `hall-16k` still take under 20 minutes, and decide as many marks? That needs 32 idle cores, so it is asked of a borrowed machine.
+
+**With the round's last code it took 756 s and 52.5 GB,** in one run, and 22,706 CPU-seconds. [The earlier run](1344-where-the-time-goes-now.md) took 671 s on another machine of that kind, so we cannot tell whether the code has become slower.
+It decided 22 of its 28 marks, as before. Four of the others are the dense job's iteration, which is within 1.6% of its limit, and two are the worst transfer's time paused.
