@@ -24,10 +24,12 @@ const FIGURES: [&str; 4] = [
 
 fn main() -> Result<()> {
     let build = identity("", "sampled", &INPUTS)?;
-    let measuring = identity(&build, "explain", &FIGURES)?;
-    let judging = identity(&measuring, "verdict", &[])?;
-    for (name, hash) in [("BUILD", build), ("MEASURING", measuring), ("JUDGING", judging)] {
-        println!("cargo::rustc-env=FABRIC_{name}={hash}");
+    println!("cargo::rustc-env=FABRIC_BUILD={build}");
+    // The crate `measure` has this script too. It needs only the first identity, and so is not built again for the others.
+    if std::env::var("CARGO_PKG_NAME")? == "fabric-verdict" {
+        let measuring = identity(&build, "explain", &FIGURES)?;
+        println!("cargo::rustc-env=FABRIC_MEASURING={measuring}");
+        println!("cargo::rustc-env=FABRIC_JUDGING={}", identity(&measuring, "verdict", &[])?);
     }
     Ok(())
 }
@@ -63,7 +65,7 @@ fn identity(earlier: &str, top: &str, other_sources: &[&str]) -> Result<String> 
         let entries = walkdir::WalkDir::new(root).sort_by_file_name().into_iter();
         for entry in entries.filter_entry(|entry| !is_hidden_or_test(entry.path())) {
             let path = entry?.into_path();
-            if path.extension().is_some_and(|it| it == "rs" || it == "toml") {
+            if path.extension().is_some_and(|it| it == "rs" || it == "toml" || it == "csv") {
                 let text = std::fs::read_to_string(&path)?;
                 let code = text.lines().filter(|line| !line.trim_start().starts_with("//"));
                 let code = Vec::from_iter(code).join("\n");

@@ -27,6 +27,27 @@ use crate::{Better, Figure, Metric, MetricKey, Metrics, Provenance, Provenances,
 /// By how much the fluid model may be off in a share or an index.
 const FLUID_SHARE_ERROR: f64 = 0.3;
 
+/// Why an estimate that [is not current](is_current) has no bounds, in words that can follow "because".
+pub const OF_OTHER_BUILD: &str =
+    "another version made the estimate, and only this version's errors are known";
+
+/// Returns whether a run of this `build` was simulated by this code.
+///
+/// The widths were measured on this fluid model, and the gaps were found when the run was made. So they say nothing about an
+/// estimate of another build, whose marks are all unsure.
+pub fn is_current(build: Option<&str>) -> bool {
+    build == Some(crate::BUILD)
+}
+
+/// Takes both ends off the interval of a figure whose run [is not current](is_current). An exact figure stays as it is.
+pub fn withdraw(source: &mut Provenance) {
+    if !source.basis.is_packet() {
+        source.interval = Some([0.0, f64::INFINITY].map(Figure));
+        source.unbounded = Some(OF_OTHER_BUILD.to_owned());
+        (source.confidence, source.evidence) = (None, None);
+    }
+}
+
 /// Returns the figures of a `run` whose tables gave the `measured` ones, and notes in `sources` what each
 /// rests on.
 pub fn apply(run: &Summary, measured: Metrics, sources: &mut Provenances) -> Metrics {
@@ -70,6 +91,9 @@ pub fn apply(run: &Summary, measured: Metrics, sources: &mut Provenances) -> Met
         let Interval { ends, reason } = with_other_loads(key, own.clone(), &intervals);
         let source = sources.get_mut(key).expect("every estimate has been given a source");
         (source.interval, source.unbounded) = (Some(ends.map(Figure)), reason.map(str::to_owned));
+        if !is_current(run.build.as_deref()) {
+            withdraw(source);
+        }
     }
     figures
 }
@@ -218,7 +242,7 @@ mod tests {
     use super::*;
 
     /// Returns the interval of the whole run, if windows have had only the slower of two loads.
-    fn interval(estimation: Option<Estimation>) -> [f64; 2] {
+    fn interval(build: &str, estimation: Option<Estimation>) -> [f64; 2] {
         let [steady, burst] = ["steady", "burst"].map(|it| MetricKey::of_load(it, Metric::ReadP99));
         let (whole, seen) = (
             MetricKey::from(Metric::ReadP99),
@@ -226,6 +250,7 @@ mod tests {
         );
         let estimates = [&whole, &steady].map(|key| (key.to_string(), seen)).into();
         let run = Summary {
+            build: Some(build.to_owned()),
             engine: Some(Engine::Sampled),
             sampling: Some(Box::new(Sampling { estimates, ..Sampling::default() })),
             estimation: estimation.map(Box::new),
@@ -243,20 +268,29 @@ mod tests {
     #[test]
     fn the_interval_of_the_whole_run_reaches_as_far_as_that_of_a_load_that_had_no_window() {
         let width = Width::of((Engine::Fluid, Metric::ReadP99), (0.0, 0.0), None).unwrap();
-        let [low, high] = interval(Some(Estimation { hosts: 16, ..Estimation::default() }));
+        let [low, high] = interval(crate::BUILD, Some(Estimation::default()));
         assert!(low == 9.0 && high > 11.0);
         assert!((high / 8.0 - (width.usual * width.reach).exp()).abs() < 1e-9);
     }
 
     #[test]
     fn an_estimate_whose_gaps_were_not_recorded_has_no_bounds() {
-        assert_eq!(interval(None), [0.0, f64::INFINITY]);
+        assert_eq!(interval(crate::BUILD, None), [0.0, f64::INFINITY]);
+    }
+
+    #[test]
+    fn an_estimate_of_another_build_has_no_bounds_although_it_has_no_gap() {
+        let stored = Estimation { hosts: 16, ..Estimation::default() };
+        assert_eq!(interval("8c27eb2987f2ec01", Some(stored)), [0.0, f64::INFINITY]);
     }
 
     #[test]
     fn an_estimate_of_the_model_whose_errors_were_not_measured_has_no_bounds() {
         let stored = r#"{ "step_ns": 5000, "step_bytes": 1, "gaps": [
             { "reason": "a wait", "effects": ["better"], "load": "burst" }] }"#;
-        assert_eq!(interval(Some(serde_json::from_str(stored).unwrap())), [0.0, f64::INFINITY]);
+        assert_eq!(
+            interval("0123456789abcdef", Some(serde_json::from_str(stored).unwrap())),
+            [0.0, f64::INFINITY]
+        );
     }
 }

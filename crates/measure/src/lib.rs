@@ -86,6 +86,9 @@ pub use traffic::{Collective, Series, Traffic, bus_bandwidth};
 pub use training::{FirstRanks, blocking_checkpoints, compute_between, needs_scenario};
 pub use vendor_headroom::vendor_headroom;
 
+/// The identity of the code that simulates, which a run has as its [`Summary::build`].
+pub const BUILD: &str = env!("FABRIC_BUILD");
+
 /// Whether a run lasted to write its records, as a deadlocked one does and an interrupted one does
 /// not. The zeros of a run without them mean "unknown", so it must not be measured.
 pub fn has_records(run: &Run) -> Result<bool, Error> {

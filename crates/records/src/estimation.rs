@@ -102,12 +102,6 @@ pub enum Effect {
 }
 
 impl Estimation {
-    /// Returns whether the model whose errors were measured has made the estimate. That of commit 8e71031c, which did not
-    /// record `hosts`, could be wrong many times over without noting a gap, so no interval is known to hold for it.
-    pub fn has_measured_errors(&self) -> bool {
-        self.hosts > 0
-    }
-
     /// Returns by how much the [stalls](Effect::Stall) of any load can be longer than in the fluid model, even with
     /// very bad luck. An expected cost must allow for that.
     pub fn longest_stall_ns(&self) -> u64 {

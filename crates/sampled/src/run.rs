@@ -92,7 +92,7 @@ pub fn useful_threads(experiment: &Experiment) -> usize {
 /// A run that deadlocks, stalls or is cancelled is not an error: its summary gives the reason.
 pub fn run(simulation: &Simulation<'_>, output: RunOutput) -> Result<Summary, Error> {
     let Simulation { experiment, placement, control, checkpoints, observer, .. } = *simulation;
-    let budget = Budget::of(experiment);
+    let (budget, output) = (Budget::of(experiment), of_this_build(output));
     if let Some(budget) = budget.filter(|it| it.asked >= 1.0) {
         return crate::full_coverage::run(simulation, budget, share_of(placement)?, output);
     }
@@ -108,10 +108,16 @@ pub fn run_as_large(simulation: &Simulation<'_>, output: RunOutput) -> Result<Su
     match Budget::of(simulation.experiment).filter(|it| it.asked < 1.0) {
         Some(mut budget) => {
             budget.can_look_back = false;
-            simulation.estimate(Some(budget), output)
+            simulation.estimate(Some(budget), of_this_build(output))
         }
         None => run(simulation, output),
     }
+}
+
+/// Only an estimate that names this build [has bounds](fabric_measure::estimates::is_current).
+fn of_this_build(mut output: RunOutput) -> RunOutput {
+    output.summary.build.get_or_insert_with(|| fabric_measure::BUILD.to_owned());
+    output
 }
 
 impl Simulation<'_> {

@@ -11,3 +11,11 @@ pub const MEASURING: &str = env!("FABRIC_MEASURING");
 
 /// The identity of the code that makes a verdict of those figures.
 pub const JUDGING: &str = env!("FABRIC_JUDGING");
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn estimates_are_judged_by_the_identity_that_runs_are_given() {
+        assert_eq!(super::BUILD, fabric_measure::BUILD);
+    }
+}

@@ -66,7 +66,7 @@ fn stored_estimates_are_checked_explained_and_judged() {
 fn no_mark_of_a_stored_estimate_of_the_earlier_model_is_sure() {
     let test_dir = unpacked("8e71031c");
     for engine in ["fluid", "sampled"] {
-        test_dir.call(&format!("report {engine}")).exits(0).prints("an earlier version made");
+        test_dir.call(&format!("report {engine}")).exits(0).prints("another version made");
         let verdict = fs::read_to_string(test_dir.path(&format!("{engine}/verdict.json"))).unwrap();
         assert!(!verdict.contains("Intervals hold"), "{verdict}");
         let verdict: serde_json::Value = serde_json::from_str(&verdict).unwrap();

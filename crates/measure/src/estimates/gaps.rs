@@ -16,9 +16,6 @@ const MANY_OPERATIONS: u64 = 400;
 /// With packets, the unluckiest of those collectives can be so many times as far from their mean.
 const WORST_LUCK: f64 = 2.0;
 
-const OF_EARLIER_VERSION: &str =
-    "an earlier version made the estimate, and did not record all that it left out";
-
 /// Returns the interval with these `ends`, widened by every gap of the `run` that can move its figure.
 /// `unlucky` is that figure, if [luck](Effect::Luck) can have moved it.
 pub(super) fn widen<'a>(
@@ -29,9 +26,12 @@ pub(super) fn widen<'a>(
     figures: &Metrics,
     run: &'a Summary,
 ) -> Interval<'a> {
-    let Some(estimation) = run.estimation.as_ref().filter(|it| it.has_measured_errors()) else {
+    let Some(estimation) = &run.estimation else {
         source.confidence = None;
-        return Interval { ends: [0.0, f64::INFINITY], reason: Some(OF_EARLIER_VERSION) };
+        return Interval {
+            ends: [0.0, f64::INFINITY],
+            reason: Some("the run has not recorded what it leaves out"),
+        };
     };
     let mut reason = None;
     // Gaps with one reason are of different loads, so their stalls do not add up.
