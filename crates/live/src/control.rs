@@ -227,8 +227,7 @@ pub fn mark_gone(folder: &Folder, plan: &Plan, host: &str) -> Result<NodeName> {
         folder.mark_gone(id)?;
     } else {
         ensure!(folder.is_replacement(id), "{name} is running");
-        let mut hosts = plan.local_nodes().filter(|&id| topology.is_host(id));
-        hosts.try_for_each(|host| folder.unmark_replacement(host))?;
+        plan.local_hosts().try_for_each(|host| folder.unmark_replacement(host))?;
     }
     Ok(name)
 }

@@ -18,6 +18,7 @@ use fabric_model::units::Time;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::bookmarks::Bookmark;
 use crate::checksum::{self, NUMBER_BYTES};
 use crate::folder;
 use crate::folder::EVENT_LOG;
@@ -53,6 +54,11 @@ pub(crate) enum Entry {
     /// An outcome that a neighbour has passed on. It may be this node's own, from a disk that it
     /// has lost.
     Copy(Record),
+    /// The entries before this one have all the outcomes that a neighbour had for this node, up to here.
+    Bookmark {
+        peer: NodeId,
+        bookmark: Bookmark,
+    },
 }
 
 /// The host, the message, the queue pair on which it arrived if the host received it, and the time.
@@ -92,6 +98,7 @@ impl Entry {
             | Self::StillPaused { at, .. }
             | Self::Resumed { at, .. }
             | Self::Started { at, .. } => at,
+            Self::Bookmark { .. } => Time::ZERO,
         }
     }
 

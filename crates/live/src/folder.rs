@@ -13,6 +13,8 @@ use crate::checksum;
 
 /// The run folder that `live down` writes.
 pub(crate) const RECORD: &str = "record";
+/// The file that has the entries of the event logs from which the record was made.
+pub(crate) const RECORDED: &str = "recorded";
 /// The file in a NIC's folder that says why messages may have been lost. Only a person removes it.
 pub(crate) const WARNING_FILE: &str = "warning";
 
@@ -21,6 +23,7 @@ const GONE: &str = "gone";
 /// An empty file that says that the fabric has got past its start.
 const UNDER_WAY: &str = "locks/under-way";
 const PLUGIN_FAILED: &str = "locks/plug-in-failed";
+const DREW_ID: &str = "locks/drew-id";
 const ASKED_FOR_ID: &str = "locks/asked-for-id";
 
 /// The folder given as `--dir`.
@@ -78,7 +81,7 @@ impl Folder {
     /// Refuses a folder without a plan in which a fabric of these `nodes` would replace something.
     pub(crate) fn ensure_unused(&self, nodes: impl Iterator<Item = NodeId>) -> Result<()> {
         let is_taken = |path: &PathBuf| path.symlink_metadata().is_ok();
-        let mut paths = vec![self.path(RECORD), self.path(LOAD_LEFT_OUT)];
+        let mut paths = Vec::from([RECORD, RECORDED, LOAD_LEFT_OUT].map(|name| self.path(name)));
         // `workloads` is written first, so with it the others are of an `up` that was cut short.
         let workloads = fabric_records::read_plain(&self.path(WORKLOADS)).unwrap_or_default();
         if checksum::decode::<Vec<&[u8]>>(&workloads).is_none() {
@@ -123,18 +126,40 @@ impl Folder {
         Ok(lock)
     }
 
-    /// Whether the NIC of `host` has ever been switched on from this folder, whatever has become of
-    /// its disk.
-    pub(crate) fn has_started(&self, host: NodeId) -> bool {
-        self.started_marker(host).exists()
+    /// Says of these `hosts` whether the fabric `is_new`, so that no NIC can have run as any of them.
+    pub(crate) fn set_unstarted(
+        &self,
+        hosts: impl Iterator<Item = NodeId>,
+        is_new: bool,
+    ) -> Result<()> {
+        let mut markers = hosts.map(|host| self.unstarted_marker(host));
+        if !is_new {
+            return markers.filter(|path| path.exists()).try_for_each(|path| unmark(&path));
+        }
+        let locks = self.path("locks");
+        fabric_durable::create_dir_all(&locks)
+            .and_then(|()| markers.try_for_each(|path| File::create(path).map(drop)))
+            .and_then(|()| fabric_durable::sync(&locks))
+            .with_context(|| format!("cannot write {}", locks.display()))
     }
 
-    pub(crate) fn mark_started(&self, host: NodeId) -> Result<()> {
-        if self.has_started(host) { Ok(()) } else { mark(&self.started_marker(host)) }
+    /// Returns true for the first NIC that runs as `host` in a new fabric, and never again.
+    pub(crate) fn take_unstarted_marker(&self, host: NodeId) -> Result<bool> {
+        let path = self.unstarted_marker(host);
+        if path.exists() { unmark(&path).map(|()| true) } else { Ok(false) }
     }
 
-    fn started_marker(&self, host: NodeId) -> PathBuf {
-        self.lock(host).with_extension("started")
+    fn unstarted_marker(&self, host: NodeId) -> PathBuf {
+        self.lock(host).with_extension("unstarted")
+    }
+
+    /// Whether this machine has drawn the fabric's id, because no machine had one or had a node's folder.
+    pub(crate) fn has_drawn_id(&self) -> bool {
+        self.path(DREW_ID).exists()
+    }
+
+    pub(crate) fn set_has_drawn_id(&self, has_drawn_id: bool) -> Result<()> {
+        if has_drawn_id { mark(&self.path(DREW_ID)) } else { unmark(&self.path(DREW_ID)) }
     }
 
     /// The file in which the NIC of `host` notes what its leaves know. It is outside that node's disk.

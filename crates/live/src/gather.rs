@@ -16,6 +16,7 @@ use crate::event_log::{Entry, EventLog};
 use crate::folder::{Folder, fabric_id_in};
 use crate::gaps::Gaps;
 use crate::plan::{Origin, Plan};
+use crate::recorded::Recorded;
 use crate::resent::Resent;
 use crate::{client_rows, totals};
 
@@ -31,6 +32,7 @@ pub fn gather(folder: &Folder, plan: &Plan) -> Result<PathBuf> {
     let mut builds = BTreeSet::new();
     let mut gaps = Gaps::default();
     let mut resent = Resent::default();
+    let mut recorded = Recorded::read(folder, plan.id).context("the record cannot be written")?;
     for node in plan.fabric.topology.nodes() {
         // A node refuses the folder of another fabric, so that is as good as a lost disk.
         let dir = folder.node(node);
@@ -42,12 +44,14 @@ pub fn gather(folder: &Folder, plan: &Plan) -> Result<PathBuf> {
         event_logs += usize::from(entries.is_some());
         let mut entries = entries.unwrap_or_default();
         end = entries.iter().map(Entry::at).fold(end, Time::max);
+        resent.take_copies(&mut entries);
+        let entries = recorded.extend(node, entries)?;
+        end = entries.iter().map(Entry::at).fold(end, Time::max);
         for entry in &entries {
             if let Entry::Started { build, .. } = entry {
                 builds.insert(build.clone());
             }
         }
-        resent.take_copies(&mut entries);
         gaps.add_event_log(node, &entries);
         resent.add_event_log(node, &entries);
         fabric.faults.extend(outages(node, &entries));
@@ -87,7 +91,7 @@ pub fn gather(folder: &Folder, plan: &Plan) -> Result<PathBuf> {
             records,
             fabric_engine::RunOutput { writer, summary },
         )?;
-        Ok(())
+        recorded.write(folder)
     })
 }
 

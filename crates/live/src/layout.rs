@@ -1,6 +1,6 @@
 //! Which machine each node is on, and at which ports.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, ToSocketAddrs, UdpSocket};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use fabric_model::ids::NodeId;
@@ -85,6 +85,26 @@ impl Layout {
     pub fn client_address(&self, id: NodeId) -> SocketAddr {
         let link = self.link_address(id);
         (link.ip(), link.port() + self.homes.len() as u16).into()
+    }
+
+    /// Returns this layout with the address by which the other machines know this one, if it takes its own
+    /// name for a loopback address. That is the address from which it would call them.
+    pub fn as_others_see_it(&self) -> Self {
+        let mut layout = self.clone();
+        let own = &mut layout.machines[self.this_machine];
+        // Connecting a datagram socket only looks up the route, and sends nothing.
+        let towards = |other: IpAddr| {
+            let any = self.listening_address((*own, 0).into());
+            let socket = UdpSocket::bind(any).ok()?;
+            socket.connect((other, self.base_port)).and_then(|()| socket.local_addr()).ok()
+        };
+        let others = self.machines.iter().copied().filter(|it| !it.is_loopback());
+        if own.is_loopback()
+            && let Some(address) = others.filter_map(towards).next()
+        {
+            *own = address.ip();
+        }
+        layout
     }
 
     /// What to listen on, to be reached at `address`. Many machines take their own name for a

@@ -9,6 +9,7 @@
 //! No process is in charge. Once started, a node talks only to its neighbours and its clients, and
 //! a NIC also to the few nodes that keep copies of its journal (`wiring`).
 
+mod bookmarks;
 mod checksum;
 mod client_rows;
 mod control;
@@ -22,6 +23,7 @@ mod node;
 mod plan;
 mod planning;
 mod record_folder;
+mod recorded;
 mod resent;
 mod status;
 mod token;

@@ -13,6 +13,9 @@ const OWNER: &str = "live down";
 /// The owner of the page and the verdict that `report` makes of a record, which go with that record.
 const OWNER_OF_REPORTS: &str = "report";
 
+/// Where a record goes that an earlier build has written, if a new one may not take its place.
+const EARLIER_RECORD: &str = "record-before-upgrade";
+
 /// Has `write` make a run folder at the path that it is given, and makes that the fabric's record.
 /// It fails with an [`OutputError`] if the earlier record has a file of a user's, or a changed one.
 pub(crate) fn replace(folder: &Folder, write: impl FnOnce(&Path) -> Result<()>) -> Result<PathBuf> {
@@ -33,6 +36,18 @@ pub(crate) fn replace(folder: &Folder, write: impl FnOnce(&Path) -> Result<()>) 
     }
     fabric_durable::rename(&new, &dir).with_context(cannot_write)?;
     Ok(dir)
+}
+
+/// Moves the record to a name that is free.
+pub(crate) fn set_aside(folder: &Folder) -> Result<()> {
+    // The earlier build may have written another since an upgrade that was cut short.
+    let numbered = (2..u32::MAX).map(|number| format!("{EARLIER_RECORD}-{number}"));
+    let names = [EARLIER_RECORD.to_owned()].into_iter().chain(numbered);
+    let free = names.map(|name| folder.path(&name)).find(|path| !path.exists());
+    let (record, aside) =
+        (folder.path(RECORD), free.context("no name is free for the earlier record")?);
+    fabric_durable::rename(&record, &aside)
+        .with_context(|| format!("cannot move {}", record.display()))
 }
 
 /// Fails as [`crate::gather()`] would, if the earlier record has a file of a user's, or a changed one.

@@ -24,9 +24,10 @@ pub(crate) struct Resent {
 }
 
 impl Resent {
-    /// Takes the copies of outcomes out of a node's `entries`, which leaves what the node itself saw.
+    /// Takes what its neighbours have sent out of a node's `entries`, which leaves what the node itself saw.
     pub fn take_copies(&mut self, entries: &mut Vec<Entry>) {
-        for entry in entries.extract_if(.., |entry| matches!(entry, Entry::Copy(_))) {
+        let is_sent = |entry: &mut Entry| matches!(entry, Entry::Copy(_) | Entry::Bookmark { .. });
+        for entry in entries.extract_if(.., is_sent) {
             if let Entry::Copy(record) = entry {
                 self.copies.extend(outcome_key(&record).map(|key| (key, record)));
             }

@@ -90,8 +90,9 @@ impl Timing {
         let most = [None, longest_rto(fabric, self.longest_rtt), None, None];
         let mut assignments = Vec::new();
         for (((key, wall, round_trips), least), most) in TIMEOUTS.into_iter().zip(least).zip(most) {
-            let usual = self.in_simulated_time(wall).max(self.longest_rtt * round_trips);
-            let usual = rounded(usual.min(most.unwrap_or(usual)));
+            let usual = rounded_up(self.in_simulated_time(wall))
+                .max(rounded(self.longest_rtt * round_trips));
+            let usual = most.map_or(usual, |most| usual.min(rounded(most)));
             assignments.push(format!("{key}={}", usual.max(least.min(Duration::MAX_INPUT))));
         }
         // A real NIC's timeout outlasts any queue. Ours is hundreds of times shorter, so that a
@@ -154,7 +155,18 @@ pub(crate) fn check_pause_bound(fabric: &Fabric) -> Result<()> {
 /// To two figures, for people to read.
 fn rounded(span: Duration) -> Duration {
     let picos = span.as_picos().max(1);
-    Duration::from_picos(picos - picos % 10u64.pow(picos.ilog10().saturating_sub(1)))
+    Duration::from_picos(picos - picos % second_figure(picos))
+}
+
+/// As [`rounded`], for a span that is promised at the least.
+fn rounded_up(span: Duration) -> Duration {
+    let picos = span.min(Duration::MAX_INPUT).as_picos().max(1);
+    Duration::from_picos(picos.next_multiple_of(second_figure(picos)))
+}
+
+/// What the second figure of a `number` counts.
+fn second_figure(number: u64) -> u64 {
+    10u64.pow(number.ilog10().saturating_sub(1))
 }
 
 #[cfg(test)]
@@ -173,6 +185,21 @@ mod tests {
                 .longest_rtt
         };
         assert_eq!(longest_rtt("nic.base_rtt = '100ns'"), longest_rtt(""));
+    }
+
+    #[test]
+    fn no_default_timeout_takes_less_wall_time_than_is_promised() {
+        let text = Some("topology = { kind = 'star', hosts = 2 }".to_owned());
+        let scenario =
+            Scenario::load(&Request { text, allows_no_load: true, ..Request::default() });
+        let fabric = scenario.unwrap().build("dcqcn", 1).unwrap().fabric;
+        for micros in [91, 100, 320, 999] {
+            let timing = Timing::new(&fabric, 1, Some(Duration::from_micros(micros)), None);
+            for (assignment, (_, least, _)) in timing.timeouts(&fabric).iter().zip(TIMEOUTS) {
+                let value: Duration = assignment.split_once('=').unwrap().1.parse().unwrap();
+                assert!(value >= timing.in_simulated_time(least), "{assignment} at {micros} us");
+            }
+        }
     }
 
     #[test]

@@ -3,20 +3,27 @@
 use std::collections::BTreeSet;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use crate::journal::{Journal, Owner};
 use crate::replication::{Dialer, Link};
 use crate::server::Server;
+use crate::state::Entry;
 use crate::state_machine::{Effect, StateMachine, WallClock};
 use crate::{
-    Config, Datagram, Error, Freshness, LeafProgress, PeerAnswers, PeerEvidence, Progress,
+    Config, Datagram, DiskWrite, Error, Freshness, LeafProgress, MAX_WRITE_TIME, PeerAnswers,
+    PeerEvidence, Progress,
 };
 
-/// A host's messaging endpoint. No call blocks for longer than a write and its fsync.
+/// A host's messaging endpoint. Once it is open, no call waits for a slow disk.
 pub struct Endpoint {
     state_machine: StateMachine,
     server: Server,
-    journal: Journal,
+    /// It is away while a commit is being written.
+    journal: Option<Journal>,
+    journal_path: PathBuf,
+    commit: Option<Commit>,
+    damage: Option<Error>,
     /// One for each backup, in the order of the configuration.
     links: Vec<Link>,
     /// Datagrams since the last poll, with their sources.
@@ -25,6 +32,12 @@ pub struct Endpoint {
     /// After a failed write the durable state is ahead of the disk, and nothing more may be let
     /// out.
     failure: Option<Error>,
+}
+
+/// The entries of a round, on their way to the disk. The round goes on when they are there.
+struct Commit {
+    write: DiskWrite<Result<Journal, Error>>,
+    began_at: Instant,
 }
 
 /// What is left of an endpoint that refuses to serve. Other hosts may be waiting for its evidence.
@@ -45,7 +58,8 @@ impl Endpoint {
     /// `dialer`, with threads of its own.
     pub fn open(config: Config, listener: TcpListener, dialer: &Dialer) -> Result<Self, Error> {
         let owner = Owner::new(config.fabric_id, config.host);
-        let (journal, state) = Journal::open_or_set_aside(&Self::journal_path(&config.dir), owner)?;
+        let journal_path = Self::journal_path(&config.dir);
+        let (mut journal, state) = Journal::open_or_set_aside(&journal_path, owner)?;
         let server =
             Server::start(&config, listener).map_err(|error| Error::Listener(error.to_string()))?;
         let links = config.backups.iter().map(|&id| Link::new(id, dialer.clone())).collect();
@@ -53,7 +67,10 @@ impl Endpoint {
         Ok(Self {
             state_machine,
             server,
-            journal,
+            damage: journal.damage.take(),
+            journal: Some(journal),
+            journal_path,
+            commit: None,
             links,
             arrivals: Vec::new(),
             polls: 0,
@@ -68,7 +85,7 @@ impl Endpoint {
 
     /// What was wrong with the journal, if it was corrupt and has been set aside.
     pub fn damage(&self) -> Option<&Error> {
-        self.journal.damage.as_ref()
+        self.damage.as_ref()
     }
 
     /// The latest simulated time in the journal.
@@ -134,6 +151,11 @@ impl Endpoint {
     /// One of the host's leaves has had its time to answer, and has not.
     pub fn set_is_a_leaf_down(&mut self, is_a_leaf_down: bool) {
         self.state_machine.set_is_a_leaf_down(is_a_leaf_down);
+    }
+
+    /// Whether a leaf that is up is storing what it was last told, so that the wait fails no message.
+    pub fn set_is_a_leaf_writing(&mut self, is_a_leaf_writing: bool) {
+        self.state_machine.set_is_a_leaf_writing(is_a_leaf_writing);
     }
 
     /// No leaf is doubted, and each has answered the ping with this number.
@@ -226,31 +248,80 @@ impl Endpoint {
         self.state_machine.handle_sent(datagram_id, now_ns, is_acked);
     }
 
-    /// Shows that the NIC is not stuck, as [`Self::poll`] does too. After a second without either,
-    /// new clients get no welcome until the next.
-    pub fn note_alive(&self) {
+    /// Takes the place of [`Self::poll`] while the NIC has no transport. It takes no request, but lets
+    /// clients come and go. After a second without either call, new clients get no welcome until the next.
+    pub fn idle(&mut self) {
         self.server.note_alive();
+        self.server.remove_closed(&mut self.state_machine);
     }
 
     /// Takes in clients' requests and backups' answers, commits with one fsync, and returns what to
     /// send. Call it after any other method, and as often as clients should be served.
     pub fn poll(&mut self, now_ns: u64) -> Result<Vec<Datagram>, Error> {
-        self.note_alive();
         let mut datagrams = Vec::new();
-        for effect in self.unless_failed(|endpoint| endpoint.run_round(now_ns))? {
+        self.unless_failed(|endpoint| endpoint.run_rounds(now_ns, &mut datagrams))?;
+        Ok(datagrams)
+    }
+
+    fn carry_out(&mut self, effects: Vec<Effect>, datagrams: &mut Vec<Datagram>) {
+        for effect in effects {
             match effect {
                 Effect::Datagram(datagram) => datagrams.push(datagram),
                 Effect::Reply(client, reply) => self.server.reply(client, reply),
                 Effect::AskBackup(index, request) => self.links[index].request(request),
             }
         }
+    }
+
+    fn release(&mut self, datagrams: &mut Vec<Datagram>) -> Result<(), Error> {
+        let effects = self.state_machine.release()?;
+        self.carry_out(effects, datagrams);
         if !self.state_machine.needs_backups() {
             self.links.iter_mut().for_each(Link::close);
         }
-        Ok(datagrams)
+        Ok(())
     }
 
-    fn run_round(&mut self, now_ns: u64) -> Result<Vec<Effect>, Error> {
+    /// Ends the round that was waiting for the disk, if it can, and then runs the next as far as it can.
+    fn run_rounds(&mut self, now_ns: u64, datagrams: &mut Vec<Datagram>) -> Result<(), Error> {
+        self.end_round(datagrams)?;
+        if let Some(journal) = self.journal.take() {
+            // A NIC whose disk hangs welcomes nobody, so that its clients give it up.
+            self.server.note_alive();
+            let entries = self.decide(now_ns)?;
+            if entries.is_empty() && !journal.has_finished_rewrite() {
+                self.journal = Some(journal);
+                self.release(datagrams)?;
+            } else {
+                self.start_commit(journal, entries)?;
+                self.end_round(datagrams)?;
+            }
+        }
+        if self.commit.as_ref().is_some_and(|it| it.began_at.elapsed() < MAX_WRITE_TIME) {
+            let effects = self.state_machine.await_own_disk(&self.arrivals, now_ns);
+            self.carry_out(effects, datagrams);
+        }
+        Ok(())
+    }
+
+    fn start_commit(&mut self, mut journal: Journal, entries: Vec<Entry>) -> Result<(), Error> {
+        let write = DiskWrite::start(move || journal.write(&entries).map(|()| journal));
+        let write = write.map_err(|error| Error::disk(&self.journal_path, &error))?;
+        self.commit = Some(Commit { write, began_at: Instant::now() });
+        Ok(())
+    }
+
+    /// Ends the round whose commit has reached the disk, if one has.
+    fn end_round(&mut self, datagrams: &mut Vec<Datagram>) -> Result<(), Error> {
+        let Some(written) = self.commit.as_mut().and_then(|it| it.write.take_result()) else {
+            return Ok(());
+        };
+        self.commit = None;
+        self.journal.insert(written?).rewrite_if_due(self.state_machine.state())?;
+        self.release(datagrams)
+    }
+
+    fn decide(&mut self, now_ns: u64) -> Result<Vec<Entry>, Error> {
         for (index, link) in self.links.iter_mut().enumerate() {
             link.report(index, &mut self.state_machine);
         }
@@ -259,9 +330,7 @@ impl Endpoint {
         }
         self.polls += 1;
         self.server.forward_requests(&mut self.state_machine, now_ns, self.polls);
-        let entries = self.state_machine.decide(now_ns)?;
-        self.journal.commit(&entries, self.state_machine.state())?;
-        self.state_machine.release()
+        self.state_machine.decide(now_ns)
     }
 
     fn unless_failed<T>(

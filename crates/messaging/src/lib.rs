@@ -9,12 +9,13 @@
 //! |---|---|---|
 //! | `state` | what must survive a crash, and the entries that change it | nothing |
 //! | `state_machine` | every decision, and what may be told to whom, when | nothing |
-//! | `journal` | the durable state and its entries, in a file | the disk |
+//! | `journal`, `disk_write` | the durable state and its entries, in a file | the disk |
 //! | `replication` | the connections between a NIC and its backups, and a backup's copies | sockets, the disk |
 //! | `server`, [`client`] | the two ends of the [`protocol`] | sockets |
 //! | `endpoint` | the loop that joins them | all of these |
 
 pub mod client;
+mod disk_write;
 mod endpoint;
 mod error;
 mod frame;
@@ -34,6 +35,7 @@ mod state_machine;
 
 use std::path::PathBuf;
 
+pub use disk_write::{DiskWrite, MAX_WRITE_TIME};
 pub use endpoint::{Endpoint, Witness};
 pub use error::Error;
 pub use record::{journal_with_history, latest_copy, read_history};

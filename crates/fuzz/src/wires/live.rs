@@ -85,6 +85,10 @@ impl Planned {
 
     fn copy_to(&self, dir: &Path) -> Folder {
         self.files.iter().for_each(|(name, bytes)| fs::write(dir.join(name), bytes).unwrap());
+        // The machines never meet to agree on an id, which is when they would learn that the fabric is new.
+        fs::create_dir(dir.join("locks")).unwrap();
+        (0..SWITCH)
+            .for_each(|it| fs::write(dir.join(format!("locks/{it}.unstarted")), []).unwrap());
         Folder::at(dir).unwrap()
     }
 }

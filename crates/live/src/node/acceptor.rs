@@ -14,13 +14,17 @@ use rustix::event::{PollFd, PollFlags};
 
 use super::credentials::Key;
 use super::wire::{Message, Proof, Socket, protocol_error};
+use crate::bookmarks::Bookmark;
 use crate::folder::Folder;
 use crate::layout::Layout;
 use crate::plan::{Identity, Plan};
 
-/// How many unauthenticated connections are kept, beyond one for each neighbour. When there are
-/// more, the oldest are closed.
+/// How many unauthenticated connections are kept, beyond one for each node that may call. When
+/// there are more, the oldest are closed.
 const MAX_UNAUTHENTICATED: usize = 64;
+/// A call that has reached its node is given this many silences. To give it up sooner, and call again, would only
+/// add to the load of machines that are too busy to answer.
+const SILENCES_PER_HANDSHAKE: u32 = 8;
 /// A process that has just been killed may hold its ports for a moment longer.
 const TIME_TO_BIND: WallTime = WallTime::from_secs(2);
 
@@ -35,8 +39,7 @@ pub(super) struct Acceptor {
     founding_key: Key,
     /// For TLS with the callers on other machines.
     server_key: ServerKey,
-    /// How many neighbours dial us.
-    expected: usize,
+    silence: WallTime,
     listener: TcpListener,
     callers: VecDeque<Caller>,
 }
@@ -65,11 +68,16 @@ pub(super) struct AuthenticatedCaller {
 
 pub(super) enum Purpose {
     /// It is a neighbour, and offers to join at this time or later.
-    Join { earliest: Time },
+    Join { earliest: Time, bookmarks: Vec<Bookmark> },
     /// It is a NIC, and this node is one of its backups.
     Replicate,
     /// It is a restarted NIC, which says what it knows of this host and asks the same.
     Compare(PeerEvidence),
+}
+
+/// How long after it was dialled a call on this `socket` is given up.
+pub(super) fn patience_with(socket: &Socket, silence: WallTime) -> WallTime {
+    if socket.is_connected() { silence * SILENCES_PER_HANDSHAKE } else { silence }
 }
 
 pub(super) fn listen(address: SocketAddr) -> Result<TcpListener> {
@@ -85,7 +93,7 @@ pub(super) fn listen(address: SocketAddr) -> Result<TcpListener> {
 }
 
 impl Acceptor {
-    pub fn open(folder: &Folder, plan: &Plan, node: NodeId, expected: usize) -> Result<Self> {
+    pub fn open(folder: &Folder, plan: &Plan, node: NodeId) -> Result<Self> {
         let listener = listen(plan.layout.listening_address(plan.layout.link_address(node)))?;
         listener.set_nonblocking(true)?;
         Ok(Self {
@@ -97,7 +105,7 @@ impl Acceptor {
             key: Key::of(plan),
             founding_key: Key::for_founding(plan),
             server_key: ServerKey::draw()?,
-            expected,
+            silence: plan.timing.silence,
             listener,
             callers: VecDeque::new(),
         })
@@ -111,7 +119,7 @@ impl Acceptor {
     /// Accepts new connections, continues their handshakes, and returns those that have finished. A
     /// connection that breaks the protocol is closed, and so is one that has been told the fabric's id.
     pub fn serve(&mut self, scratch: &mut [u8], uptime: WallTime) -> Vec<AuthenticatedCaller> {
-        let room = self.expected + MAX_UNAUTHENTICATED;
+        let room = self.layout.homes.len() + MAX_UNAUTHENTICATED;
         let incoming = self.listener.incoming().take(MAX_UNAUTHENTICATED).map_while(Result::ok);
         let sockets = incoming.filter_map(|stream| Socket::new(stream, uptime).ok());
         self.callers.extend(sockets.map(|socket| Caller { socket, claim: None }));
@@ -129,9 +137,12 @@ impl Acceptor {
         authenticated
     }
 
-    /// Closes the unauthenticated connections that were opened before `time`.
-    pub fn drop_older_than(&mut self, time: WallTime) {
-        self.callers.retain(|caller| caller.socket.heard_at >= time);
+    /// Closes the unauthenticated connections that have had their time.
+    pub fn drop_overdue(&mut self, uptime: WallTime) {
+        self.callers.retain(|Caller { socket, claim }| {
+            let silences = if claim.is_some() { SILENCES_PER_HANDSHAKE } else { 1 };
+            uptime <= socket.heard_at + self.silence * silences
+        });
     }
 
     fn authenticate(
@@ -147,9 +158,11 @@ impl Acceptor {
                 continue;
             };
             match (message, is_founding) {
-                (Message::Join { proof, earliest }, false) if proof == wanted && id < self.node => {
+                (Message::Join { proof, earliest, bookmarks }, false)
+                    if proof == wanted && id < self.node =>
+                {
                     (socket.is_trusted, socket.heard_at) = (true, uptime);
-                    return Ok(Some((id, Purpose::Join { earliest })));
+                    return Ok(Some((id, Purpose::Join { earliest, bookmarks })));
                 }
                 (Message::Replicate { proof }, false) if proof == wanted => {
                     socket.put(&Message::Replicate { proof });
@@ -190,6 +203,7 @@ impl Acceptor {
         }
         socket.put(&Message::Identity(match self.identity {
             Identity::Agreed(id) if self.folder.is_under_way() => Identity::UnderWay(id),
+            Identity::Agreed(id) if self.folder.has_drawn_id() => Identity::Drawn(id),
             identity => identity,
         }));
         socket.flush()

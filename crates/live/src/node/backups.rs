@@ -15,6 +15,7 @@ use fabric_model::ids::NodeId;
 use fabric_tls::Stream;
 use rustix::event::{Timespec, poll};
 
+use super::acceptor::patience_with;
 use super::credentials::Key;
 use super::wire::{Message, Socket, protocol_error};
 use crate::plan::Plan;
@@ -64,26 +65,31 @@ pub(super) fn dialer(plan: &Plan, host: NodeId, key: Key) -> Dialer {
     Arc::new(move |id| {
         let found = addresses.iter().find(|(backup, _)| backup.0 == id);
         let &(backup, address) = found.ok_or(io::ErrorKind::NotFound)?;
-        dial(key, [host, backup], address, Instant::now() + patience)
+        dial(key, [host, backup], address, patience)
     })
 }
 
-fn dial(key: Key, ends: [NodeId; 2], address: SocketAddr, deadline: Instant) -> io::Result<Stream> {
+fn dial(key: Key, ends: [NodeId; 2], address: SocketAddr, silence: WallTime) -> io::Result<Stream> {
+    let dialled_at = Instant::now();
     let (mut socket, greeting) = key.dial(ends, address, WallTime::ZERO)?;
-    let challenge = await_answer(&mut socket, deadline)?;
+    let challenge = await_answer(&mut socket, dialled_at, silence)?;
     let proof = greeting.answer(&mut socket, challenge)?;
     socket.put(&Message::Replicate { proof });
-    match await_answer(&mut socket, deadline)? {
+    match await_answer(&mut socket, dialled_at, silence)? {
         Message::Replicate { .. } => Ok(socket.into_stream()),
         _ => Err(protocol_error("it is no backup")),
     }
 }
 
 /// Sends the message of the handshake that is queued, and waits for the answer.
-fn await_answer(socket: &mut Socket, deadline: Instant) -> io::Result<Message> {
+fn await_answer(
+    socket: &mut Socket,
+    dialled_at: Instant,
+    silence: WallTime,
+) -> io::Result<Message> {
     loop {
-        let left =
-            deadline.checked_duration_since(Instant::now()).ok_or(io::ErrorKind::TimedOut)?;
+        let patience = patience_with(socket, silence);
+        let left = patience.checked_sub(dialled_at.elapsed()).ok_or(io::ErrorKind::TimedOut)?;
         poll(&mut [socket.interest()], Some(&Timespec::try_from(left).map_err(io::Error::other)?))?;
         socket.flush()?;
         socket.fill(&mut [0; 1024], WallTime::ZERO)?;

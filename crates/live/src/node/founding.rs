@@ -7,7 +7,7 @@
 //!
 //! A new fabric cannot get past its start without all its machines. So a machine that is told that the
 //! fabric is under way replaces another, which may only be cut off. So does a machine that is told an id
-//! which was chosen without it.
+//! which was chosen without it. Only the machines that took part in drawing the id know that the fabric is new.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -21,7 +21,7 @@ use super::acceptor::Acceptor;
 use super::credentials::{Greeting, Key};
 use super::wire::{Message, Socket, protocol_error};
 use crate::folder::Folder;
-use crate::plan::{Identity, Plan};
+use crate::plan::{Arrival, Identity, Plan};
 
 const POLL_INTERVAL: WallTime = WallTime::from_millis(20);
 const REDIAL_AFTER: WallTime = WallTime::from_millis(200);
@@ -54,7 +54,7 @@ pub(super) fn agree_on_id(
         return Ok(());
     }
     let (key, started_at, layout) = (Key::for_founding(plan), Instant::now(), &plan.layout);
-    let mut acceptor = Acceptor::open(folder, plan, node, layout.homes.len())?;
+    let mut acceptor = Acceptor::open(folder, plan, node)?;
     let homes = BTreeSet::from_iter(layout.homes.iter().copied());
     let may_choose = homes.first() == Some(&layout.this_machine);
     let is_chooser = |id: &NodeId| Some(&layout.homes[id.index()]) == homes.first();
@@ -63,17 +63,16 @@ pub(super) fn agree_on_id(
     let mut machines = Vec::from_iter(others.map(|home| Machine::new(plan, home, node)));
     while !should_stop.load(Ordering::Relaxed) && !plan.take_agreed_id(folder) {
         let (now, silence) = (started_at.elapsed(), plan.timing.silence);
-        acceptor.drop_older_than(now.saturating_sub(silence));
+        acceptor.drop_overdue(now);
         acceptor.serve(&mut [0; 1024], now);
         machines.iter_mut().for_each(|machine| machine.ask(plan, key, node, now));
-        if let Some((id, is_under_way)) = agreed_id(&machines) {
-            // Only the load needs to know of replacements.
-            if !plan.has_load || is_under_way || may_choose || !folder.was_asked_for_id() {
-                return plan.agree_on_id(folder, id, plan.has_load);
+        if let Some((id, arrival)) = agreed_id(&machines) {
+            if arrival == Arrival::Replacement || may_choose || !folder.was_asked_for_id() {
+                return plan.agree_on_id(folder, id, Arrival::Replacement);
             }
             // Only the first machine can say whether it has chosen that id, or is a replacement too.
-            if let Some((id, is_under_way)) = machines[0].agreed_id() {
-                return plan.agree_on_id(folder, id, is_under_way);
+            if let Some((id, arrival)) = machines[0].agreed_id() {
+                return plan.agree_on_id(folder, id, arrival);
             }
         }
         let answers = machines.iter().filter_map(|machine| machine.answer);
@@ -81,7 +80,10 @@ pub(super) fn agree_on_id(
         let answers = Vec::from_iter(recent.map(|(identity, _)| identity));
         if may_choose && answers.len() == machines.len() {
             let id = commonest_in_folders(answers.into_iter().chain([plan.identity()]));
-            return plan.agree_on_id(folder, id.unwrap_or_else(|| plan.random_id()), false);
+            return match id {
+                Some(id) => plan.agree_on_id(folder, id, Arrival::Successor),
+                None => plan.agree_on_id(folder, plan.random_id(), Arrival::Founder),
+            };
         }
         std::thread::sleep(POLL_INTERVAL);
     }
@@ -102,8 +104,8 @@ pub fn learn_id(folder: &Folder, build: &str, patience: WallTime) -> Result<()> 
     while !plan.is_id_agreed && started_at.elapsed() < patience {
         let now = started_at.elapsed();
         machines.iter_mut().for_each(|machine| machine.ask(&plan, key, caller, now));
-        if let Some((id, is_under_way)) = agreed_id(&machines) {
-            return plan.agree_on_id(folder, id, is_under_way);
+        if let Some((id, arrival)) = agreed_id(&machines) {
+            return plan.agree_on_id(folder, id, arrival);
         }
         std::thread::sleep(POLL_INTERVAL);
     }
@@ -119,9 +121,10 @@ pub(super) fn time_to_join(plan: &Plan) -> WallTime {
     if is_whole { WallTime::ZERO } else { plan.timing.silence }
 }
 
-/// The id that a machine has said is agreed, and whether it said that the fabric is under way.
-fn agreed_id(machines: &[Machine]) -> Option<(u128, bool)> {
-    machines.iter().filter_map(Machine::agreed_id).min_by_key(|&(_, is_under_way)| !is_under_way)
+/// The id that a machine has said is agreed, and what that makes of this one. One that says that the fabric is
+/// under way is believed first.
+fn agreed_id(machines: &[Machine]) -> Option<(u128, Arrival)> {
+    machines.iter().filter_map(Machine::agreed_id).min_by_key(|&(_, it)| it != Arrival::Replacement)
 }
 
 /// The id that most machines have found in their nodes' folders. With it, a fabric carries on
@@ -146,10 +149,11 @@ impl Machine {
         Self { nodes, dial_at: WallTime::ZERO, calls: Vec::new(), answer: None }
     }
 
-    fn agreed_id(&self) -> Option<(u128, bool)> {
+    fn agreed_id(&self) -> Option<(u128, Arrival)> {
         match self.answer?.0 {
-            Identity::Agreed(id) => Some((id, false)),
-            Identity::UnderWay(id) => Some((id, true)),
+            Identity::Drawn(id) => Some((id, Arrival::Founder)),
+            Identity::Agreed(id) => Some((id, Arrival::Successor)),
+            Identity::UnderWay(id) => Some((id, Arrival::Replacement)),
             Identity::Unknown | Identity::InFolders(_) => None,
         }
     }
@@ -172,7 +176,7 @@ impl Machine {
                 if matches!(identity, Identity::UnderWay(_))
                     || !matches!(
                         self.answer,
-                        Some((Identity::Agreed(_) | Identity::UnderWay(_), _))
+                        Some((Identity::Drawn(_) | Identity::Agreed(_) | Identity::UnderWay(_), _))
                     )
                 {
                     self.answer = Some((identity, call.dialled_at));

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration as WallTime;
 
-use fabric_messaging::{Endpoint, LeafProgress, Progress};
+use fabric_messaging::{Endpoint, LeafProgress, MAX_WRITE_TIME, Progress};
 use fabric_model::ids::NodeId;
 
 use super::links::{LinkEvent, Links};
@@ -34,6 +34,8 @@ struct Leaf {
     answer: Option<LeafProgress>,
     reported: Option<Progress>,
     vouched: Option<bool>,
+    /// Since when it has owed an answer to a report, without giving any.
+    writing_since: Option<WallTime>,
 }
 
 impl Leaves {
@@ -45,8 +47,9 @@ impl Leaves {
     pub fn handle_link_event(&mut self, peer: NodeId, event: &LinkEvent, endpoint: &mut Endpoint) {
         let Some(leaf) = self.each.get_mut(&peer) else { return };
         match *event {
-            LinkEvent::Joined => *leaf = Leaf::default(),
+            LinkEvent::Joined(_) => *leaf = Leaf::default(),
             LinkEvent::LeafProgress(answer) => {
+                leaf.writing_since = None;
                 if leaf.answer.replace(answer).is_none() && !answer.is_current {
                     leaf.is_doubted = endpoint.handle_restarted_leaf();
                 }
@@ -55,6 +58,8 @@ impl Leaves {
             LinkEvent::Progress(_)
             | LinkEvent::Vouch(_)
             | LinkEvent::Outcomes { .. }
+            | LinkEvent::Bookmark(_)
+            | LinkEvent::Relaying(_)
             | LinkEvent::LoadLeftOut => {}
         }
     }
@@ -126,6 +131,19 @@ impl Leaves {
                 neighbour.send_message(&Message::Vouch(is_sure));
             }
         }
+    }
+
+    /// Whether a leaf that is connected has yet to store what it was told, and its disk may only be slow.
+    pub fn is_any_writing(&mut self, links: &mut Links<'_>) -> bool {
+        let (uptime, mut is_any_writing) = (links.uptime, false);
+        for (&id, leaf) in &mut self.each {
+            let stored = leaf.answer.unwrap_or_default().progress;
+            let is_owing = leaf.reported.is_some_and(|it| stored.join(it) != stored)
+                && links.neighbour(id).is_some_and(|it| it.joined_at().is_some());
+            is_any_writing |=
+                is_owing && uptime < *leaf.writing_since.get_or_insert(uptime) + MAX_WRITE_TIME;
+        }
+        is_any_writing
     }
 
     pub fn forget_vouching(&mut self) {

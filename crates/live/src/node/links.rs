@@ -13,8 +13,10 @@ use rustix::event::{Timespec, poll};
 
 use super::acceptor::{Acceptor, AuthenticatedCaller, Purpose};
 use super::credentials::Key;
+use super::heartbeat::Heartbeat;
 use super::neighbour::{Neighbour, Stage};
 use super::wire::{Message, Socket, protocol_error};
+use crate::bookmarks::Bookmark;
 use crate::folder::Folder;
 use crate::plan::Plan;
 use crate::wiring::neighbours;
@@ -32,13 +34,19 @@ const TIME_TO_REJOIN: WallTime = WallTime::from_secs(2);
 
 /// Something that a neighbour has said which is not about frames or time.
 pub(super) enum LinkEvent {
-    Joined,
+    /// It has this node's outcomes up to these bookmarks.
+    Joined(Vec<Bookmark>),
+    Bookmark(Bookmark),
+    Relaying(bool),
     Progress(Progress),
     LeafProgress(LeafProgress),
     Vouch(bool),
     Pong(u64),
     LoadLeftOut,
-    Outcomes { records: Vec<Record>, unheard: Option<Vec<NodeId>> },
+    Outcomes {
+        records: Vec<Record>,
+        unheard: Option<Vec<NodeId>>,
+    },
 }
 
 pub(super) struct Links<'a> {
@@ -46,6 +54,8 @@ pub(super) struct Links<'a> {
     node: NodeId,
     key: Key,
     acceptor: Acceptor,
+    /// The fuzzer, which is its nodes' wall clock, starts none.
+    heartbeat: Option<Heartbeat>,
     /// By id. We dial those whose ids are higher than ours.
     pub neighbours: Vec<Neighbour>,
     /// The latest time that any node is known to have reached.
@@ -75,12 +85,12 @@ impl<'a> Links<'a> {
         now: Time,
     ) -> Result<Self> {
         let peers = neighbours(&plan.fabric, node);
-        let callers = peers.iter().filter(|&&peer| peer < node).count();
         Ok(Self {
             plan,
             node,
             key,
-            acceptor: Acceptor::open(folder, plan, node, callers)?,
+            acceptor: Acceptor::open(folder, plan, node)?,
+            heartbeat: None,
             neighbours: peers.iter().map(|&id| Neighbour::new(&plan.fabric, node, id)).collect(),
             frontier: now,
             leap_target: Time::ZERO,
@@ -91,6 +101,12 @@ impl<'a> Links<'a> {
             replication_calls: Vec::new(),
             peer_calls: Vec::new(),
         })
+    }
+
+    /// From now on, the links stay up through a long turn. No neighbour may have joined yet.
+    pub fn start_heartbeat(&mut self) -> io::Result<()> {
+        self.heartbeat = Some(Heartbeat::start(self.heartbeat())?);
+        Ok(())
     }
 
     pub fn neighbour(&mut self, id: NodeId) -> Option<&mut Neighbour> {
@@ -142,7 +158,9 @@ impl<'a> Links<'a> {
                 self.acceptor.serve(scratch, self.uptime)
             {
                 match purpose {
-                    Purpose::Join { earliest } => self.accept_neighbour(id, socket, earliest, now),
+                    Purpose::Join { earliest, bookmarks } => {
+                        self.accept_neighbour(id, socket, (earliest, bookmarks), now)
+                    }
                     Purpose::Replicate => self.replication_calls.push((id, socket.into_stream())),
                     Purpose::Compare(evidence) => self.peer_calls.push((id, socket, evidence)),
                 }
@@ -154,13 +172,14 @@ impl<'a> Links<'a> {
     /// Counts the wall time that has `passed`, gives up on the silent, and dials the missing.
     pub fn maintain(&mut self, passed: WallTime) {
         self.uptime += passed.min(self.heartbeat() * 2);
+        let silent_for = self.heartbeat.as_ref().map_or(passed, Heartbeat::take_longest_silence);
         // Other machines have given this node up, and may have replaced it. Links to nodes that were
         // paused with it would hide that.
-        if passed > self.plan.timing.silence && self.plan.can_load_be_taken_over() {
+        if silent_for > self.plan.timing.silence && self.plan.can_load_be_taken_over() {
             self.neighbours.iter_mut().for_each(Neighbour::hang_up);
         }
         let too_old = self.uptime.saturating_sub(self.plan.timing.silence);
-        self.acceptor.drop_older_than(too_old);
+        self.acceptor.drop_overdue(self.uptime);
         for neighbour in &mut self.neighbours {
             match &neighbour.connection {
                 Some((socket, _)) if socket.heard_at < too_old => neighbour.hang_up(),
@@ -186,6 +205,9 @@ impl<'a> Links<'a> {
             self.told = (now, self.uptime);
             let clock = Message::Clock { now, frontier: self.frontier };
             self.neighbours.iter_mut().for_each(|neighbour| neighbour.send_message(&clock));
+            if let Some(heartbeat) = &self.heartbeat {
+                heartbeat.note_turn();
+            }
         }
         for place in 0..self.neighbours.len() {
             if let Some((socket, _)) = &mut self.neighbours[place].connection
@@ -259,6 +281,9 @@ impl<'a> Links<'a> {
                 Message::Outcomes { records, unheard } => {
                     self.events.push((peer, LinkEvent::Outcomes { records, unheard }))
                 }
+                Message::Bookmark(it) => self.events.push((peer, LinkEvent::Bookmark(it))),
+                Message::Relaying(is_so) => self.events.push((peer, LinkEvent::Relaying(is_so))),
+                Message::Busy => {}
                 Message::Vouch(is_sure) => self.events.push((peer, LinkEvent::Vouch(is_sure))),
                 Message::Ping(round) => self.neighbours[place].send_message(&Message::Pong(round)),
                 Message::Pong(round) => self.events.push((peer, LinkEvent::Pong(round))),
@@ -275,30 +300,46 @@ impl<'a> Links<'a> {
         match (self.neighbours[place].connection.take(), message) {
             (Some((mut socket, Stage::Greeting(greeting))), challenge) => {
                 let proof = greeting.answer(&mut socket, challenge)?;
-                socket.put(&Message::Join { proof, earliest });
+                let bookmarks = self.neighbours[place].bookmarks.to_offer();
+                socket.put(&Message::Join { proof, earliest, bookmarks });
                 (socket.is_trusted, socket.heard_at) = (true, self.uptime);
                 self.neighbours[place].connection = Some((socket, Stage::Offering(earliest)));
             }
-            (Some((socket, Stage::Offering(offered))), Message::Joined(at))
+            (Some((socket, Stage::Offering(offered))), Message::Joined(at, bookmarks))
                 if at >= offered && self.is_plausible(at) =>
             {
-                self.join(place, socket, at, now);
+                self.join(place, socket, (at, bookmarks), now);
             }
             _ => return Err(protocol_error("it is no neighbour")),
         }
         Ok(())
     }
 
-    fn accept_neighbour(&mut self, id: NodeId, mut socket: Socket, earliest: Time, now: Time) {
+    fn accept_neighbour(
+        &mut self,
+        id: NodeId,
+        mut socket: Socket,
+        (earliest, bookmarks): (Time, Vec<Bookmark>),
+        now: Time,
+    ) {
         let Some(place) = self.place_of(id).filter(|_| self.is_plausible(earliest)) else { return };
         // It would not have called if the old connection still worked.
         self.neighbours[place].hang_up();
         let at = earliest.max(self.earliest_join_time(now));
-        socket.put(&Message::Joined(at));
-        self.join(place, socket, at, now);
+        socket.put(&Message::Joined(at, self.neighbours[place].bookmarks.to_offer()));
+        // No heartbeat may overtake that answer.
+        if socket.flush().is_ok() {
+            self.join(place, socket, (at, bookmarks), now);
+        }
     }
 
-    fn join(&mut self, place: usize, socket: Socket, at: Time, now: Time) {
+    fn join(
+        &mut self,
+        place: usize,
+        socket: Socket,
+        (at, bookmarks): (Time, Vec<Bookmark>),
+        now: Time,
+    ) {
         let far_behind = at - self.plan.timing.in_simulated_time(MAX_CATCH_UP_LAG);
         if now < far_behind {
             self.hang_up_on_neighbours_behind(far_behind);
@@ -308,8 +349,11 @@ impl<'a> Links<'a> {
             // Any answer shows that an older connection is alive, sooner than a heartbeat would.
             self.neighbours.iter_mut().for_each(|it| it.send_message(&Message::Ping(0)));
         }
+        if let Some(heartbeat) = &self.heartbeat {
+            heartbeat.add(&socket);
+        }
         self.neighbours[place].join(socket, at);
-        self.events.push((self.neighbours[place].id, LinkEvent::Joined));
+        self.events.push((self.neighbours[place].id, LinkEvent::Joined(bookmarks)));
     }
 
     /// No sooner than any joining that is agreed already, which we are about to catch up with.

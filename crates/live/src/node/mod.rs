@@ -1,10 +1,10 @@
-//! One node's process: a single thread that polls its sockets and advances its clock.
+//! One node's process: an event loop that polls its sockets and advances its clock.
 //!
 //! Nodes synchronise conservatively (Chandy-Misra). A node simulates a step of time once the wall
 //! clock allows it (`pacer`) and every connected `neighbour` has said that no more frames will
 //! arrive within that step. So the model runs exactly as in a measuring run, whatever the machines
 //! and their network do. A neighbour that disconnects or falls silent is no longer waited for, and
-//! its cables go down (`links`, `device`).
+//! its cables go down (`links`, `device`). One that is only busy does not fall silent (`heartbeat`).
 //!
 //! On several machines, a node first learns the fabric's id (`founding`).
 //! The `acceptor` holds each incoming connection until it has shown its `credentials`. A host also
@@ -20,6 +20,7 @@ mod backups;
 mod credentials;
 mod device;
 mod founding;
+mod heartbeat;
 mod leaf_cache;
 mod leaves;
 mod links;
@@ -34,6 +35,7 @@ mod syncer;
 mod wire;
 mod work_requests;
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::panic::{catch_unwind, resume_unwind};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -47,6 +49,7 @@ use fabric_model::schemes::plugin;
 use fabric_model::units::{Duration, Time};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+use crate::bookmarks::Bookmarks;
 use crate::event_log::{Entry, EventLog};
 use crate::folder::Folder;
 use crate::plan::Plan;
@@ -145,6 +148,7 @@ fn serve_until_stopped(
         return Ok(());
     }
     let mut process = Process::open(folder, &plan, id, build)?;
+    process.links.start_heartbeat()?;
     let (sync_event_log, status_report) =
         (process.event_log.syncing(&folder.node(id))?, StatusReport::file(folder, id)?);
     let sync = move || sync_event_log().and_then(|()| status_report.sync_data());
@@ -184,11 +188,16 @@ impl<'a> Process<'a> {
         plan.stamp_node_dir(&dir)?;
         let mut outcomes = Outcomes::new(plan, id, folder.is_replacement(id));
         let (mut last_entry_at, mut was_switched_on) = (Time::ZERO, false);
+        let mut bookmarks = BTreeMap::<NodeId, Bookmarks>::new();
         let event_log = EventLog::open(&dir, |entry| {
             last_entry_at = last_entry_at.max(entry.at());
             was_switched_on |= matches!(entry, Entry::Started { .. });
-            if let Entry::Record(record) | Entry::Copy(record) = &entry {
-                outcomes.keep(record);
+            match entry {
+                Entry::Record(record) | Entry::Copy(record) => _ = outcomes.keep(&record),
+                Entry::Bookmark { peer, bookmark } => {
+                    bookmarks.entry(peer).or_default().add(bookmark)
+                }
+                _ => {}
             }
         })?;
         let is_host = plan.fabric.topology.is_host(id);
@@ -200,6 +209,10 @@ impl<'a> Process<'a> {
             time => time.next_multiple(plan.timing.step),
         };
         let now = last_reported.max(after_last_entry);
+        let mut links = Links::open(folder, plan, id, key, now)?;
+        for neighbour in &mut links.neighbours {
+            neighbour.bookmarks = bookmarks.remove(&neighbour.id).unwrap_or_default();
+        }
         let process = Self {
             folder,
             plan,
@@ -208,7 +221,7 @@ impl<'a> Process<'a> {
             device: None,
             started_from_zero_at: None,
             was_switched_on,
-            links: Links::open(folder, plan, id, key, now)?,
+            links,
             pacer: Pacer::new(plan.timing, now),
             build,
             rollback_guard,
@@ -250,9 +263,6 @@ impl<'a> Process<'a> {
     }
 
     fn take_turn(&mut self, passed: WallTime) -> Result<()> {
-        if let Some(nic_adapter) = &self.nic_adapter {
-            nic_adapter.note_alive();
-        }
         self.links.maintain(passed);
         self.pacer.accrue(passed, self.now, self.links.frontier);
         self.heed_frontier();
@@ -268,6 +278,10 @@ impl<'a> Process<'a> {
         let forgotten = self.outcomes.take_latest_forgotten();
         let may_have_forgotten = self.settle_doubt_about_load() || forgotten.is_some();
         if self.has_started_too_early() || (may_have_forgotten && self.device.is_some()) {
+            self.switch_off();
+        }
+        if self.has_lost_way_out() {
+            self.log_last_records()?;
             self.switch_off();
         }
         if let Some(time) = forgotten {
@@ -306,10 +320,12 @@ impl<'a> Process<'a> {
             log_records(device.take_records(), &mut self.event_log, &mut self.outcomes)?;
             self.outcomes.share(&mut self.links);
             device.send(&mut self.links);
-        } else if let Some(nic_adapter) = &mut self.nic_adapter
-            && self.links.neighbours.is_empty()
-        {
-            nic_adapter.serve_without_cables(self.now)?;
+        } else if let Some(nic_adapter) = &mut self.nic_adapter {
+            if self.links.neighbours.is_empty() {
+                nic_adapter.serve_without_cables(self.now)?;
+            } else {
+                nic_adapter.idle();
+            }
         }
         // A journal that came from a backup may be later than the clock. The NIC does not serve
         // until the clock has passed it.
@@ -327,7 +343,7 @@ impl<'a> Process<'a> {
         for (peer, event) in std::mem::take(&mut self.links.events) {
             match event {
                 LinkEvent::LoadLeftOut => self.leave_load_out()?,
-                LinkEvent::Joined => {
+                LinkEvent::Joined(ref bookmarks) => {
                     if let Some(neighbour) = self.links.neighbour(peer)
                         && self.is_load_left_out
                     {
@@ -335,8 +351,15 @@ impl<'a> Process<'a> {
                     }
                     joined.push(peer);
                     self.rollback_guard.handle_report(peer, None);
-                    self.outcomes.handle_join(peer, self.links.uptime);
+                    self.outcomes.handle_join(peer, bookmarks, self.links.uptime);
                 }
+                LinkEvent::Bookmark(bookmark) => {
+                    if let Some(neighbour) = self.links.neighbour(peer) {
+                        neighbour.bookmarks.add(bookmark);
+                        self.event_log.add(Entry::Bookmark { peer, bookmark });
+                    }
+                }
+                LinkEvent::Relaying(is_so) => self.outcomes.handle_relaying(peer, is_so),
                 LinkEvent::Outcomes { ref records, ref unheard } => {
                     let copies = (&records[..], unheard.as_deref());
                     self.outcomes.handle_copies(peer, copies, &mut self.event_log)
@@ -373,12 +396,11 @@ impl<'a> Process<'a> {
     }
 
     fn switch_on(&mut self, now: Time) -> Result<()> {
-        let has_run_before = self.folder.has_started(self.id)
-            || self.outcomes.has_any_own()
-            || self.unheard_keeper().is_some();
-        if self.nic_adapter.is_some() {
-            self.folder.mark_started(self.id)?;
-        }
+        // Empty disks and a clock at zero do not show that a NIC is its host's first. Only the marker does.
+        let has_run_before = self.nic_adapter.is_some()
+            && (!self.folder.take_unstarted_marker(self.id)?
+                || self.outcomes.has_any_own()
+                || self.unheard_keeper().is_some());
         self.now = now;
         self.event_log.add(Entry::Started {
             at: now,
@@ -392,11 +414,26 @@ impl<'a> Process<'a> {
         Ok(())
     }
 
-    /// A node that may know more of this host's load than the NIC does, and is not gone for good.
+    /// Whether the load is running, although a replacement for this machine could not learn what it does.
+    fn has_lost_way_out(&self) -> bool {
+        let (Some(device), Some(nic_adapter)) = (&self.device, &self.nic_adapter) else {
+            return false;
+        };
+        !device.awaits_history
+            && !self.is_load_in_doubt
+            && self
+                .outcomes
+                .unreached_keeper(&self.links)
+                .is_some_and(|id| !nic_adapter.is_gone(id))
+    }
+
+    /// A node that may know more of this host's load than the NIC does, or that must be told what becomes of
+    /// it, and that is not gone for good.
     /// The host itself stands for its predecessor on a machine that was replaced, and comes last.
     fn unheard_keeper(&self) -> Option<NodeId> {
         let nic_adapter = self.nic_adapter.as_ref()?;
         let keepers = self.outcomes.unheard_keepers(self.id).into_iter();
+        let keepers = keepers.chain(self.outcomes.unreached_keeper(&self.links));
         keepers.filter(|&id| !nic_adapter.is_gone(id)).min_by_key(|&id| id == self.id)
     }
 
@@ -469,7 +506,7 @@ impl<'a> Process<'a> {
 
     /// A NIC and a leaf that both have empty disks meet at time zero, as in a new fabric. Returns
     /// whether this NIC did so, and has since learnt that it replaces another or that the fabric is
-    /// older than it is.
+    /// older than it is. It then joins again, at the true time.
     fn has_started_too_early(&self) -> bool {
         let (Some(_), Some(device), Some(nic_adapter)) =
             (self.started_from_zero_at, &self.device, &self.nic_adapter)
@@ -607,7 +644,12 @@ impl<'a> Process<'a> {
 
     pub fn finish(mut self) -> Result<()> {
         self.write_status(true)?;
-        let Some(mut device) = self.device else { return Ok(()) };
+        self.log_last_records()
+    }
+
+    /// Takes the device away, and logs its totals and its unfinished messages.
+    fn log_last_records(&mut self) -> Result<()> {
+        let Some(mut device) = self.device.take() else { return Ok(()) };
         // This sends nothing any more, but gives a row to each message that is not known to have ended.
         if device.awaits_history {
             device.resume_load(self.folder, self.now, &mut self.event_log)?;

@@ -12,6 +12,7 @@ use fabric_model::units::{Duration, Time};
 
 use super::credentials::Greeting;
 use super::wire::{Message, Socket, protocol_error};
+use crate::bookmarks::Bookmarks;
 
 pub(super) struct Neighbour {
     pub id: NodeId,
@@ -31,6 +32,8 @@ pub(super) struct Neighbour {
     pub has_dropped: bool,
     /// Frames that have come and are not yet due.
     pub inbox: Vec<Arrival>,
+    /// How much of its outcomes this node has.
+    pub bookmarks: Bookmarks,
 }
 
 pub(super) enum Stage {
@@ -70,6 +73,7 @@ impl Neighbour {
             has_ever_joined: false,
             has_dropped: false,
             inbox: Vec::new(),
+            bookmarks: Bookmarks::default(),
         }
     }
 

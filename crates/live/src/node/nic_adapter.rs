@@ -50,6 +50,8 @@ pub(super) struct NicAdapter<'a> {
     /// Whether it has caught up at any time. Until then its leaves keep the word of its predecessor.
     has_ever_caught_up: bool,
     peer_check: Option<PeerCheck>,
+    /// The hosts that have called and said all that they know, of which the check has yet to hear.
+    callers: BTreeSet<NodeId>,
     /// Whether the other hosts' answers would let it serve.
     has_heard_enough_peers: bool,
     leaves: Leaves,
@@ -108,6 +110,7 @@ impl<'a> NicAdapter<'a> {
             may_have_restarted: had_journal || leaf_cache.progress().lsn > 0,
             has_ever_caught_up: false,
             peer_check: None,
+            callers: BTreeSet::new(),
             leaves: Leaves::new(plan, host),
             leaf_cache,
             has_heard_enough_peers: false,
@@ -173,9 +176,9 @@ impl<'a> NicAdapter<'a> {
         self.endpoint.is_asking_peers() && self.endpoint.freshness() != Some(Freshness::Proven)
     }
 
-    /// Lets clients be welcomed, also while the NIC waits for its first link.
-    pub fn note_alive(&self) {
-        self.endpoint.note_alive();
+    /// Lets clients come and go while the NIC waits for its first link.
+    pub fn idle(&mut self) {
+        self.endpoint.idle();
     }
 
     pub fn handle_link_event(&mut self, peer: NodeId, event: &LinkEvent) {
@@ -193,6 +196,7 @@ impl<'a> NicAdapter<'a> {
 
     /// Answers a restarted NIC. If the answer is lost, that NIC calls again.
     pub fn answer_peer(&mut self, peer: NodeId, socket: Socket, evidence: PeerEvidence) {
+        self.callers.extend(evidence.is_complete.then_some(peer));
         self.endpoint.handle_peer_evidence(peer.0, evidence);
         peer_check::answer(socket, self.endpoint.evidence_about(peer.0));
         // If this fails, the operator's word stands, as it would if the host had not called.
@@ -220,6 +224,9 @@ impl<'a> NicAdapter<'a> {
         if self.may_have_restarted && self.endpoint.is_in_use() {
             let check =
                 self.peer_check.get_or_insert_with(|| PeerCheck::new(plan, self.host, self.key));
+            if !self.callers.is_empty() {
+                check.count_as_answered(std::mem::take(&mut self.callers));
+            }
             check.advance(plan, &mut self.endpoint, links.uptime);
         }
         let is_gone = |id| self.gone_hosts.contains(&id);
@@ -335,6 +342,7 @@ impl<'a> NicAdapter<'a> {
                 self.endpoint.handle_leaves_pong(round);
             }
         }
+        self.endpoint.set_is_a_leaf_writing(self.leaves.is_any_writing(links));
         let had_caught_up = self.endpoint.has_caught_up() && !self.endpoint.is_asking_peers();
         for datagram in self.endpoint.poll(now.as_nanos())? {
             device.post(now, datagram)?;

@@ -9,7 +9,8 @@
 //! A failure also goes to every switch and from there to the message's receiver, whose load may be waiting
 //! for it. The sender's way to that host is usually broken, so no single path would do.
 //!
-//! Outcomes are never taken back, so neighbours that meet simply tell each other all that they have.
+//! Outcomes are never taken back, so neighbours that meet tell each other all that they have, from their
+//! `bookmarks` on.
 //!
 //! Since nobody waits, any one keeper may have the only copy, and no node can tell that its own disk is
 //! old. So a restarted NIC takes up its load only when it has heard all its leaves, and each of those has
@@ -22,7 +23,8 @@
 //!
 //! A NIC and a leaf that are cut off together keep their link, and run on. Neither can tell whether they
 //! have been replaced, and a NIC's replacement cannot tell whether its predecessor will meet a leaf of its
-//! own. So a NIC that is a replacement waits until an operator says that its predecessor is gone.
+//! own. So a NIC that is a replacement waits until an operator says that its predecessor is gone. It then
+//! knows only what has left the earlier machine, so a load runs only while its outcomes reach another.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration as WallTime;
@@ -34,12 +36,10 @@ use fabric_model::units::{Bytes, Duration, Time};
 use super::links::Links;
 use super::neighbour::Neighbour;
 use super::wire::Message;
+use crate::bookmarks::{self, BLOCK, Bookmark};
 use crate::event_log::{Entry, EventLog, OutcomeKey, outcome_key};
 use crate::plan::Plan;
-use crate::wiring::neighbours;
-
-/// So many fit in one message between neighbours, with room to spare.
-const OUTCOMES_PER_MESSAGE: usize = 4096;
+use crate::wiring::{leaves_of, neighbours};
 
 pub(super) struct Outcomes<'a> {
     plan: &'a Plan,
@@ -47,6 +47,10 @@ pub(super) struct Outcomes<'a> {
     /// In the order in which this node learnt of them.
     kept: Vec<Record>,
     keys: BTreeSet<OutcomeKey>,
+    /// For each whole block of those, the hash of all up to its end.
+    hashes: Vec<u64>,
+    /// A node on another machine that keeps this host's outcomes, if there is any. It is a switch if one is.
+    remote_keeper: Option<NodeId>,
     /// The messages to this host that have failed, and of which its load may not know.
     failed_incoming: BTreeSet<(Time, MessageId)>,
     peers: BTreeMap<NodeId, Peer>,
@@ -78,6 +82,19 @@ struct Exchange {
     heard_unheard: Option<Vec<NodeId>>,
     /// When it was made, by the node's waking time, until an older connection has been heard since.
     unproven_since: Option<WallTime>,
+    /// Whether this leaf last said that it passes the peer's outcomes on to another machine, and whether
+    /// the peer said so of this host's.
+    told_relaying: bool,
+    heard_relaying: bool,
+}
+
+impl Peer {
+    /// The bookmark behind so many `blocks` of the outcomes that have these `hashes`. It covers which of them
+    /// this peer is sent, since an upgrade may change that.
+    fn bookmark(&self, hashes: &[u64], blocks: usize) -> Option<Bookmark> {
+        let hash = bookmarks::hash(*hashes.get(blocks.checked_sub(1)?)?, &self.hosts);
+        Some(Bookmark { blocks, hash })
+    }
 }
 
 impl<'a> Outcomes<'a> {
@@ -97,6 +114,10 @@ impl<'a> Outcomes<'a> {
             node,
             kept: Vec::new(),
             keys: BTreeSet::new(),
+            hashes: Vec::new(),
+            remote_keeper: keepers_of(plan, node)
+                .filter(|&id| plan.has_load && !plan.layout.is_here(id))
+                .min_by_key(|&id| topology.is_host(id)),
             failed_incoming: BTreeSet::new(),
             peers: peers.collect(),
             latest_forgotten: None,
@@ -110,6 +131,10 @@ impl<'a> Outcomes<'a> {
         let is_new = outcome_key(record).is_some_and(|key| self.keys.insert(key));
         if is_new {
             self.kept.push(record.clone());
+            if self.kept.len().is_multiple_of(BLOCK) {
+                let (earlier, block) = (self.hashes.last(), &self.kept[self.kept.len() - BLOCK..]);
+                self.hashes.push(bookmarks::hash(earlier.copied().unwrap_or_default(), &block));
+            }
             self.failed_incoming
                 .extend(record.failed_message_to(self.node).map(|id| (record.at, id)));
         }
@@ -127,10 +152,48 @@ impl<'a> Outcomes<'a> {
         self.kept.iter().any(|record| record.node == self.node)
     }
 
-    pub fn handle_join(&mut self, peer: NodeId, uptime: WallTime) {
+    /// A neighbour has joined, and has offered these `bookmarks`.
+    pub fn handle_join(&mut self, peer: NodeId, bookmarks: &[Bookmark], uptime: WallTime) {
         if let Some(peer) = self.peers.get_mut(&peer) {
             let unproven_since = self.plan.can_load_be_taken_over().then_some(uptime);
-            peer.exchange = Exchange { unproven_since, ..Exchange::default() };
+            let is_ours = |it: &&Bookmark| peer.bookmark(&self.hashes, it.blocks) == Some(**it);
+            let blocks = bookmarks.iter().filter(is_ours).map(|it| it.blocks).max();
+            let shared = blocks.unwrap_or(0) * BLOCK;
+            peer.exchange = Exchange { shared, unproven_since, ..Exchange::default() };
+        }
+    }
+
+    pub fn handle_relaying(&mut self, leaf: NodeId, is_relaying: bool) {
+        if let Some(peer) = self.peers.get_mut(&leaf) {
+            peer.exchange.heard_relaying = is_relaying;
+        }
+    }
+
+    /// A keeper on another machine, if this host has a link and its outcomes reach no such keeper.
+    pub fn unreached_keeper(&self, links: &Links<'_>) -> Option<NodeId> {
+        let keeper = self.remote_keeper?;
+        let mut leaves = links.neighbours.iter().filter(|it| it.joined_at().is_some()).peekable();
+        let is_way_out =
+            |id| !self.plan.layout.is_here(id) || self.peers[&id].exchange.heard_relaying;
+        (leaves.peek().is_some() && !leaves.any(|it| is_way_out(it.id))).then_some(keeper)
+    }
+
+    /// Tells each host of this machine whether a keeper on another one is sent its outcomes. That keeper must
+    /// have told all that it has, which may be from a replacement for the host.
+    fn tell_of_relaying(&mut self, links: &mut Links<'_>) {
+        let (topology, layout) = (&self.plan.fabric.topology, &self.plan.layout);
+        let joined = links.neighbours.iter().filter(|it| it.joined_at().is_some());
+        let remote = joined.map(|it| it.id).filter(|&id| !layout.is_here(id));
+        let remote =
+            Vec::from_iter(remote.filter(|id| self.peers[id].exchange.heard_unheard.is_some()));
+        let is_local_host = |id| topology.is_host(id) && layout.is_here(id);
+        for host in links.neighbours.iter_mut().filter(|it| is_local_host(it.id)) {
+            let is_relaying = remote.iter().any(|id| self.peers[id].hosts.contains(&host.id));
+            if let Some(Peer { exchange, .. }) = self.peers.get_mut(&host.id)
+                && std::mem::replace(&mut exchange.told_relaying, is_relaying) != is_relaying
+            {
+                host.send_message(&Message::Relaying(is_relaying));
+            }
         }
     }
 
@@ -223,23 +286,33 @@ impl<'a> Outcomes<'a> {
     /// Sends each connected neighbour the outcomes that it keeps and has not been sent. A switch tells
     /// a host that these are all only once it has caught up itself. Two hosts would wait for each other.
     pub fn share(&mut self, links: &mut Links<'_>) {
+        if self.plan.can_load_be_taken_over() {
+            self.tell_of_relaying(links);
+        }
         let is_untold = self.peers.values().any(|peer| peer.exchange.told_unheard.is_none());
         let has_caught_up = is_untold && self.has_caught_up(links);
         for neighbour in links.neighbours.iter_mut().filter(|it| it.joined_at().is_some()) {
-            let Some(Peer { hosts, exchange, .. }) = self.peers.get_mut(&neighbour.id) else {
-                continue;
-            };
-            let unshared = &self.kept[std::mem::replace(&mut exchange.shared, self.kept.len())..];
+            let Some(peer) = self.peers.get_mut(&neighbour.id) else { continue };
+            let mut shared = std::mem::replace(&mut peer.exchange.shared, self.kept.len());
+            let (hosts, exchange, id) = (&peer.hosts, &peer.exchange, neighbour.id);
             let is_host = |&id: &NodeId| self.plan.fabric.topology.is_host(id);
             let is_wanted = |record: &&Record| {
                 hosts.contains(&record.node)
                     || matches!(record.event, Event::Ended { message, ending: Ending::Failed, .. }
-                        if message.dst == neighbour.id || !is_host(&neighbour.id))
+                        if message.dst == id || !is_host(&id))
             };
-            let wanted = Vec::from_iter(unshared.iter().filter(is_wanted));
-            for chunk in wanted.chunks(OUTCOMES_PER_MESSAGE) {
-                let records = chunk.iter().copied().cloned().collect();
-                neighbour.send_message(&Message::Outcomes { records, unheard: None });
+            while shared < self.kept.len() {
+                let blocks = shared / BLOCK + 1;
+                let end = self.kept.len().min(blocks * BLOCK);
+                let records =
+                    Vec::from_iter(self.kept[shared..end].iter().filter(is_wanted).cloned());
+                if !records.is_empty() {
+                    neighbour.send_message(&Message::Outcomes { records, unheard: None });
+                }
+                if let Some(bookmark) = peer.bookmark(&self.hashes, blocks) {
+                    neighbour.send_message(&Message::Bookmark(bookmark));
+                }
+                shared = end;
             }
             let is_leaf_switch = is_host(&neighbour.id) && !is_host(&self.node);
             let must_wait = exchange.told_unheard.is_none() && is_leaf_switch && !has_caught_up;
@@ -271,6 +344,14 @@ impl<'a> Outcomes<'a> {
         };
         is_possible && topology.is_host(record.node) && record.at.elapsed() < Duration::MAX_INPUT
     }
+}
+
+/// The other nodes that keep the outcomes of `host`, some of them more than once. A switch has none.
+fn keepers_of(plan: &Plan, host: NodeId) -> impl Iterator<Item = NodeId> {
+    let (leaves, backups) = (leaves_of(&plan.fabric, host), plan.backups_of(host));
+    let beyond = leaves.clone().into_iter().flat_map(|leaf| neighbours(&plan.fabric, leaf));
+    let is_keeper = move |id: &NodeId| !plan.fabric.topology.is_host(*id) || backups.contains(id);
+    leaves.into_iter().chain(beyond.filter(is_keeper))
 }
 
 fn is_nobody(unheard: &Option<Vec<NodeId>>) -> bool {

@@ -3,20 +3,27 @@
 //! An old journal does not say who has sent to it since, so every host that has a path to it is called. Each
 //! call carries a [`PeerEvidence`] both ways, so a host that starts late also exposes a NIC that is already
 //! serving. Like the connections to backups, these go straight from process to process.
+//!
+//! When all hosts restart together, their handshakes can be more work than the machines do in a silence. So a
+//! host that has called is not called back, and a NIC has only as many calls under way as are answered quickly.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::time::Duration as WallTime;
 
 use fabric_messaging::{Endpoint, PeerEvidence};
 use fabric_model::ids::NodeId;
 
+use super::acceptor::patience_with;
 use super::credentials::{Greeting, Key};
 use super::wire::{Message, Socket, protocol_error};
 use crate::plan::Plan;
 
+const MIN_WINDOW: usize = 4;
 const MAX_OPEN_CALLS: usize = 256;
-/// How soon a host is called again while the NIC is waiting for it, if it is up and if it is down.
+/// A call is slow if it takes more than the silence divided by this.
+const SLOW_CALL_DIVISOR: u32 = 4;
+/// How soon a host is called again while the NIC is waiting for it, at the least if it is up, and if it is down.
 const REDIAL_DELAY: WallTime = WallTime::from_millis(100);
 const REDIAL_DELAY_IF_DOWN: WallTime = WallTime::from_millis(500);
 
@@ -31,6 +38,8 @@ pub(super) struct PeerCheck {
     /// The hosts that have not yet answered in full are either here or in `calls`.
     queue: VecDeque<Peer>,
     calls: Vec<Call>,
+    /// How many calls may be under way, besides those that have had no answer for a whole silence.
+    window: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -60,7 +69,13 @@ impl PeerCheck {
         // NICs that restart together would otherwise all call the same host first.
         let first = host.index().min(queue.len());
         queue.rotate_left(first);
-        Self { host, key, silence: plan.timing.silence, is_waiting: true, queue, calls: Vec::new() }
+        let (silence, window) = (plan.timing.silence, MIN_WINDOW);
+        Self { host, key, silence, is_waiting: true, queue, calls: Vec::new(), window }
+    }
+
+    /// These hosts have called this process, and have said all that they know of it.
+    pub fn count_as_answered(&mut self, callers: BTreeSet<NodeId>) {
+        self.queue.retain(|peer| !callers.contains(&peer.id));
     }
 
     /// Whether every host has either answered or been found to be down.
@@ -78,8 +93,11 @@ impl PeerCheck {
     /// Makes the calls that are due, and gives the endpoint the answers. It never blocks.
     pub fn advance(&mut self, plan: &Plan, endpoint: &mut Endpoint, uptime: WallTime) {
         self.is_waiting = endpoint.is_asking_peers();
+        let is_silent =
+            |it: &&Call| it.greeting.is_some() && uptime >= it.dialled_at + self.silence;
+        let room = (self.window + self.calls.iter().filter(is_silent).count()).min(MAX_OPEN_CALLS);
         for _ in 0..self.queue.len() {
-            if self.calls.len() < MAX_OPEN_CALLS
+            if self.calls.len() < room
                 && let Some(peer) = self.queue.pop_front()
             {
                 self.dial_if_due(plan, peer, uptime);
@@ -88,12 +106,21 @@ impl PeerCheck {
         for mut call in std::mem::take(&mut self.calls) {
             match call.advance(endpoint, uptime) {
                 Ok(Some(evidence)) => {
+                    let is_slow = uptime > call.dialled_at + self.silence / SLOW_CALL_DIVISOR;
+                    self.window = if is_slow { self.window / 2 } else { self.window + 1 };
+                    self.window = self.window.clamp(MIN_WINDOW, MAX_OPEN_CALLS);
                     if !evidence.is_complete {
                         self.try_later(call.peer, false, uptime);
                     }
                     endpoint.handle_peer_evidence(call.peer.id.0, evidence);
                 }
                 Ok(None) if uptime < call.dialled_at + self.silence => self.calls.push(call),
+                Ok(None)
+                    if uptime < call.dialled_at + patience_with(&call.socket, self.silence) =>
+                {
+                    call.peer.is_down = true;
+                    self.calls.push(call);
+                }
                 Ok(None) => self.try_later(call.peer, false, uptime),
                 Err(error) => self.try_later(call.peer, is_refusal(&error), uptime),
             }
@@ -122,7 +149,10 @@ impl PeerCheck {
         let is_overdue = peer.first_dialled_at.is_some_and(|at| uptime >= at + self.silence);
         peer.is_down |= was_refused || is_overdue;
         let delay_if_down = if self.is_waiting { REDIAL_DELAY_IF_DOWN } else { self.silence };
-        peer.dial_at = uptime + if peer.is_down { delay_if_down } else { REDIAL_DELAY };
+        // A host that is still catching up is called ever less often.
+        let waited = peer.first_dialled_at.map_or(WallTime::ZERO, |at| uptime - at);
+        let delay_if_up = waited.min(self.silence).max(REDIAL_DELAY);
+        peer.dial_at = uptime + if was_refused { delay_if_down } else { delay_if_up };
         self.queue.push_back(peer);
     }
 }

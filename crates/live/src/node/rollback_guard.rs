@@ -6,10 +6,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
+use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use fabric_messaging::{LeafProgress, Progress};
+use fabric_messaging::{DiskWrite, LeafProgress, Progress};
 use fabric_model::ids::NodeId;
 
 use super::links::Links;
@@ -20,14 +22,22 @@ use crate::plan::Plan;
 use crate::wiring::neighbours;
 use crate::{checksum, folder};
 
+const CANNOT_STORE: &str = "cannot store the hosts' journal positions";
+
+type Positions = BTreeMap<NodeId, Progress>;
+
 pub(super) struct RollbackGuard {
     /// Checksummed numbers: the two halves of the fabric's id, and then each host's LSN and epoch.
-    file: File,
+    file: Arc<File>,
     fabric_id: [u64; 2],
     hosts_progress: BTreeMap<NodeId, LeafProgress>,
+    /// What is on the disk, and the write that is under way.
+    saved: Positions,
+    write: Option<DiskWrite<io::Result<Positions>>>,
     /// The hosts that are to be told their LSNs.
     owed: BTreeSet<NodeId>,
-    is_saved: bool,
+    /// Those of them that have had no answer on their present connections.
+    newcomers: BTreeSet<NodeId>,
     /// Whether this leaf and its hosts may have taken an old fabric for a new one.
     has_started_too_early: bool,
 }
@@ -73,25 +83,31 @@ impl RollbackGuard {
             };
             hosts_progress.insert(host, LeafProgress { progress, ..LeafProgress::default() });
         }
-        let guard = Self {
-            file,
+        let mut guard = Self {
+            file: file.into(),
             fabric_id,
             hosts_progress,
             owed: BTreeSet::new(),
-            is_saved: true,
+            newcomers: BTreeSet::new(),
+            saved: Positions::new(),
+            write: None,
             has_started_too_early: false,
         };
         // The file may be new, or the previous process may have died between writing and syncing.
-        guard.save()?;
+        guard.saved = guard.saving()().context(CANNOT_STORE)?;
         Ok(guard)
     }
 
-    fn save(&self) -> Result<()> {
-        let positions =
-            self.hosts_progress.values().flat_map(|it| [it.progress.lsn, it.progress.epoch]);
-        checksum::write_numbers(&self.file, self.fabric_id.into_iter().chain(positions))
-            .and_then(|()| self.file.sync_data())
-            .context("cannot store the hosts' journal positions")
+    /// Returns a function that stores the positions as they are now, and returns them.
+    fn saving(&self) -> impl FnOnce() -> io::Result<Positions> + Send + use<> {
+        let (file, fabric_id) = (self.file.clone(), self.fabric_id);
+        let positions: Positions =
+            self.hosts_progress.iter().map(|(&host, known)| (host, known.progress)).collect();
+        move || {
+            let numbers = positions.values().flat_map(|it| [it.lsn, it.epoch]);
+            checksum::write_numbers(&file, fabric_id.into_iter().chain(numbers))?;
+            file.sync_data().map(|()| positions)
+        }
     }
 
     /// Queues an answer to `host`, and first takes in its `report` of how far it has got, if any.
@@ -99,8 +115,9 @@ impl RollbackGuard {
         let Some(known) = self.hosts_progress.get_mut(&host) else { return };
         if let Some(report) = report {
             let progress = known.progress.join(report);
-            self.is_saved &= progress == known.progress;
             *known = LeafProgress { progress, is_current: true, ..*known };
+        } else {
+            self.newcomers.insert(host);
         }
         self.owed.insert(host);
     }
@@ -120,16 +137,39 @@ impl RollbackGuard {
         self.hosts_progress.values_mut().for_each(|known| known.is_vouched_for = false);
     }
 
-    /// Makes the LSNs durable, with one fsync, and only then answers.
+    /// Makes the LSNs durable, with one fsync, and only then answers. It does not wait for a slow disk.
     pub fn answer(&mut self, links: &mut Links<'_>) -> Result<()> {
-        if !self.owed.is_empty() && !std::mem::replace(&mut self.is_saved, true) {
-            self.save()?;
+        let mut has_saved_more = self.finish_write()?;
+        if self.write.is_none() && !self.owed.iter().all(|host| self.is_saved(host)) {
+            self.write = Some(DiskWrite::start(self.saving()).context(CANNOT_STORE)?);
+            has_saved_more |= self.finish_write()?;
         }
         for host in std::mem::take(&mut self.owed) {
-            if let Some(neighbour) = links.neighbour(host) {
-                neighbour.send_message(&Message::LeafProgress(self.hosts_progress[&host]));
+            let is_saved = self.is_saved(&host);
+            // A host catches up with the first answer, so that must have all that its predecessor reported.
+            if (is_saved || (has_saved_more && !self.newcomers.contains(&host)))
+                && let Some(neighbour) = links.neighbour(host)
+            {
+                let known =
+                    LeafProgress { progress: self.saved[&host], ..self.hosts_progress[&host] };
+                neighbour.send_message(&Message::LeafProgress(known));
+                self.newcomers.remove(&host);
             }
+            self.owed.extend((!is_saved).then_some(host));
         }
         Ok(())
+    }
+
+    fn is_saved(&self, host: &NodeId) -> bool {
+        self.saved[host] == self.hosts_progress[host].progress
+    }
+
+    /// Returns whether a write has ended since the last call.
+    fn finish_write(&mut self) -> Result<bool> {
+        let Some(written) = self.write.as_mut().and_then(DiskWrite::take_result) else {
+            return Ok(false);
+        };
+        (self.saved, self.write) = (written.context(CANNOT_STORE)?, None);
+        Ok(true)
     }
 }

@@ -1,7 +1,9 @@
 //! What neighbours say to each other, and a socket that carries it without ever blocking.
 
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration as WallTime;
 
 use fabric_messaging::{LeafProgress, PeerEvidence, Progress};
@@ -15,6 +17,7 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, Type};
 
+use crate::bookmarks::Bookmark;
 use crate::plan::Identity;
 
 /// The longest message from someone who has yet to prove who they are, and from a neighbour.
@@ -39,9 +42,11 @@ pub(super) enum Message {
     Join {
         proof: Proof,
         earliest: Time,
+        /// How much of the other's outcomes the sender has.
+        bookmarks: Vec<Bookmark>,
     },
-    /// The links between the two come up at this time.
-    Joined(Time),
+    /// The links between the two come up at this time. The bookmarks are as in `Join`.
+    Joined(Time, Vec<Bookmark>),
     Frame(Arrival),
     /// The sender has sent all that it began before `now`. It is also the heartbeat.
     Clock {
@@ -84,15 +89,64 @@ pub(super) enum Message {
     LoadLeftOut,
     /// Tells a leaf whether the NIC knows its host's whole history, so that an LSN of 0 is exact.
     Vouch(bool),
+    /// The heartbeat of a node whose event loop is at work.
+    Busy,
+    /// The sender has sent all its outcomes up to here that the receiver keeps.
+    Bookmark(Bookmark),
+    /// Tells a host whether its leaf is passing its outcomes on to another machine.
+    Relaying(bool),
+}
+
+impl Message {
+    /// Returns it with its length, as it is sent.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes =
+            postcard::to_extend(self, vec![0; size_of::<u32>()]).expect("messages are plain data");
+        let (length, body) = bytes.split_at_mut(size_of::<u32>());
+        length.copy_from_slice(&(body.len() as u32).to_le_bytes());
+        bytes
+    }
+}
+
+/// The part of a socket through which another thread may send too.
+pub(super) struct Channel {
+    stream: Stream,
+    /// What has been flushed, and the system has yet to take.
+    unsent: Mutex<VecDeque<u8>>,
+}
+
+impl Channel {
+    /// Sends these whole `messages` behind the earlier ones, as far as the system will take them. Returns how
+    /// many bytes are left.
+    pub fn send(&self, messages: &[u8]) -> io::Result<usize> {
+        let mut unsent = self.unsent.lock().expect("nothing panics while it is locked");
+        unsent.extend(messages);
+        let mut stream = &self.stream;
+        let written = loop {
+            if unsent.is_empty() {
+                unsent.shrink_to(MAX_MESSAGE_BYTES);
+                break stream.flush();
+            }
+            match stream.write(unsent.as_slices().0) {
+                Ok(0) => break Ok(()),
+                Ok(count) => drop(unsent.drain(..count)),
+                Err(error) => break Err(error),
+            }
+        };
+        written.or_else(|error| if is_transient(&error) { Ok(()) } else { Err(error) })?;
+        Ok(unsent.len())
+    }
 }
 
 pub(super) struct Socket {
-    stream: Stream,
+    channel: Arc<Channel>,
     received: Vec<u8>,
     /// How much of `received` has been taken.
     taken: usize,
-    unsent: Vec<u8>,
-    /// How much of `unsent` may be outcomes, of which a new connection is sent any number at once.
+    /// What waits for the next flush, and how many bytes the last one left in the channel.
+    queued: Vec<u8>,
+    unsent_bytes: usize,
+    /// How much of those may be outcomes, of which a new connection is sent any number at once.
     outcome_bytes: usize,
     pub is_trusted: bool,
     /// When it was opened or, once trusted, last heard from, by the node's waking time.
@@ -107,12 +161,12 @@ impl Socket {
     pub fn new(stream: TcpStream, uptime: WallTime) -> io::Result<Self> {
         stream.set_nonblocking(true)?;
         stream.set_nodelay(true)?;
-        let (received, unsent) = Default::default();
         Ok(Self {
-            stream: stream.into(),
-            received,
+            channel: Arc::new(Channel { stream: stream.into(), unsent: Mutex::default() }),
+            received: Vec::new(),
             taken: 0,
-            unsent,
+            queued: Vec::new(),
+            unsent_bytes: 0,
             outcome_bytes: 0,
             is_trusted: false,
             heard_at: uptime,
@@ -131,18 +185,18 @@ impl Socket {
 
     /// Sends what is queued in clear text, and starts TLS as the end that was dialled.
     pub fn accept_tls(&mut self, key: &ServerKey) -> io::Result<()> {
-        self.end_clear_text().and_then(|()| self.stream.accept_tls(key))
+        self.end_clear_text().and_then(|()| self.channel.stream.accept_tls(key))
     }
 
     /// Starts TLS as the end that has dialled.
     pub fn connect_tls(&mut self, certificate: &[u8]) -> io::Result<()> {
-        self.end_clear_text().and_then(|()| self.stream.connect_tls(certificate))
+        self.end_clear_text().and_then(|()| self.channel.stream.connect_tls(certificate))
     }
 
     /// Anyone on the path could have added to the clear text, so no more of it is taken.
     fn end_clear_text(&mut self) -> io::Result<()> {
         self.flush()?;
-        if self.taken < self.received.len() || !self.unsent.is_empty() {
+        if self.taken < self.received.len() || self.unsent_bytes > 0 {
             return Err(protocol_error("it has not waited for TLS"));
         }
         Ok(())
@@ -150,13 +204,23 @@ impl Socket {
 
     /// Gives up the connection, for another protocol. Nothing may be left to read or to send.
     pub fn into_stream(self) -> Stream {
-        self.stream
+        Arc::into_inner(self.channel).expect("only a neighbour's channel is shared").stream
+    }
+
+    pub fn channel(&self) -> Weak<Channel> {
+        Arc::downgrade(&self.channel)
+    }
+
+    /// Whether the other machine has taken the connection, although its node may not have yet.
+    pub fn is_connected(&self) -> bool {
+        self.channel.stream.socket().peer_addr().is_ok()
     }
 
     pub fn interest(&self) -> PollFd<'_> {
-        let is_writing = !self.unsent.is_empty() || self.stream.has_unsent();
+        let stream = &self.channel.stream;
+        let is_writing = self.queued.len() + self.unsent_bytes > 0 || stream.has_unsent();
         let writing = if is_writing { PollFlags::OUT } else { PollFlags::empty() };
-        PollFd::new(self.stream.socket(), PollFlags::IN | writing)
+        PollFd::new(stream.socket(), PollFlags::IN | writing)
     }
 
     /// Reads what has come, up to a limit. The end of the stream is an error.
@@ -164,7 +228,7 @@ impl Socket {
         self.received.drain(..std::mem::take(&mut self.taken));
         let room = if self.is_trusted { scratch.len() } else { MAX_HANDSHAKE_BYTES };
         loop {
-            match (&self.stream).read(&mut scratch[..room]) {
+            match (&self.channel.stream).read(&mut scratch[..room]) {
                 Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
                 Ok(count) => self.received.extend_from_slice(&scratch[..count]),
                 Err(error) => return if is_transient(&error) { Ok(()) } else { Err(error) },
@@ -172,7 +236,7 @@ impl Socket {
             if self.is_trusted {
                 self.heard_at = uptime;
             }
-            if !self.stream.has_unread() {
+            if !self.channel.stream.has_unread() {
                 return Ok(());
             }
         }
@@ -194,31 +258,18 @@ impl Socket {
 
     /// Queues a message for the next flush.
     pub fn put(&mut self, message: &Message) {
-        let body = postcard::to_stdvec(message).expect("messages are plain data");
+        let bytes = message.encode();
         if matches!(message, Message::Outcomes { .. }) {
-            self.outcome_bytes += body.len();
+            self.outcome_bytes += bytes.len();
         }
-        self.unsent.extend((body.len() as u32).to_le_bytes());
-        self.unsent.extend(body);
+        self.queued.extend(bytes);
     }
 
     /// Sends as much as the system will take.
     pub fn flush(&mut self) -> io::Result<()> {
-        let (mut stream, mut sent) = (&self.stream, 0);
-        let written = loop {
-            if sent == self.unsent.len() {
-                break stream.flush();
-            }
-            match stream.write(&self.unsent[sent..]) {
-                Ok(0) => break Ok(()),
-                Ok(count) => sent += count,
-                Err(error) => break Err(error),
-            }
-        };
-        self.unsent.drain(..sent);
-        written.or_else(|error| if is_transient(&error) { Ok(()) } else { Err(error) })?;
-        self.outcome_bytes = self.outcome_bytes.min(self.unsent.len());
-        if self.unsent.len() - self.outcome_bytes > MAX_MESSAGE_BYTES * 64 {
+        self.unsent_bytes = self.channel.send(&std::mem::take(&mut self.queued))?;
+        self.outcome_bytes = self.outcome_bytes.min(self.unsent_bytes);
+        if self.unsent_bytes - self.outcome_bytes > MAX_MESSAGE_BYTES * 64 {
             return Err(protocol_error("it does not read what it is sent"));
         }
         Ok(())

@@ -14,8 +14,11 @@ impl Plan {
 
     /// Returns what clients need to know.
     pub(crate) fn directory(&self) -> String {
+        // The file may be copied to any machine.
+        let layout = self.layout.as_others_see_it();
         let node = |id: NodeId| {
-            let (link, client) = (self.layout.link_address(id), self.client_address(id));
+            let link = layout.link_address(id);
+            let client = self.fabric.topology.is_host(id).then(|| layout.client_address(id));
             let machine = self.layout.homes[id.index()];
             json!({
                 "id": id,

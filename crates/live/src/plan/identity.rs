@@ -23,6 +23,19 @@ pub(crate) enum Identity {
     /// It is agreed, and the fabric has got past its start or has had a machine replaced. So a machine
     /// that asks replaces another.
     UnderWay(u128),
+    /// It is agreed, because this machine has drawn it for a new fabric.
+    Drawn(u128),
+}
+
+/// How a machine has come by its fabric's id.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Arrival {
+    /// It has drawn the id, or has been asked by the machine that then did. So the fabric is new.
+    Founder,
+    /// The fabric may have run before, and carries on from the folders of its nodes.
+    Successor,
+    /// The fabric is under way, or was made without this folder.
+    Replacement,
 }
 
 impl Plan {
@@ -77,20 +90,23 @@ impl Plan {
     }
 
     /// Makes `id` this machine's for good, unless another of its nodes has been quicker.
-    /// If the fabric `is_under_way`, or was made without this folder, its hosts are first marked as
-    /// replacements.
+    /// Its hosts are first marked according to the `arrival`.
     pub(crate) fn agree_on_id(
         &mut self,
         folder: &Folder,
         id: u128,
-        is_under_way: bool,
+        arrival: Arrival,
     ) -> Result<()> {
         let _lock = folder.lock_for_starting()?;
         if self.take_agreed_id(folder) {
             return Ok(());
         }
-        if is_under_way {
-            for host in self.local_nodes().filter(|&id| self.fabric.topology.is_host(id)) {
+        let is_first = self.layout.homes.iter().min() == Some(&self.layout.this_machine);
+        folder.set_unstarted(self.local_hosts(), arrival == Arrival::Founder)?;
+        folder.set_has_drawn_id(is_first && arrival == Arrival::Founder)?;
+        if arrival == Arrival::Replacement {
+            // Only the load needs to know of replacements.
+            for host in self.local_hosts().filter(|_| self.has_load) {
                 folder.mark_replacement(host)?;
             }
             folder.mark_under_way()?;

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::layout::Layout;
 use crate::tuning::Timing;
 pub(crate) use file::NodeFormat;
-pub(crate) use identity::Identity;
+pub(crate) use identity::{Arrival, Identity};
 pub(crate) use origin::Origin;
 pub use working_out::Options;
 pub(crate) use working_out::fingerprint;
@@ -97,6 +97,10 @@ impl Plan {
     /// The nodes that this machine runs.
     pub fn local_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.fabric.topology.nodes().filter(|&id| self.layout.is_here(id))
+    }
+
+    pub(crate) fn local_hosts(&self) -> impl Iterator<Item = NodeId> {
+        self.local_nodes().filter(|&id| self.fabric.topology.is_host(id))
     }
 
     /// The nodes that keep a copy of the journal of `id`. A switch has none.

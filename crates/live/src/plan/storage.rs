@@ -49,6 +49,8 @@ impl Plan {
         let earlier_id = folder.path(AGREED_ID);
         fabric_durable::remove_file(&earlier_id)
             .with_context(|| format!("cannot remove {}", earlier_id.display()))?;
+        // Several machines know that their fabric is new only when they have met.
+        folder.set_unstarted(self.local_hosts(), self.is_id_agreed)?;
         self.write(folder, build)
     }
 
@@ -83,7 +85,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let folder = Folder::at(dir.path()).unwrap();
         Plan::make(&folder, &Options::default()).unwrap();
-        folder.write(PLAN, &checksum::append(b"folder 7")).unwrap();
+        folder.write(PLAN, &checksum::append(b"folder 8")).unwrap();
         assert!(Plan::read(&folder, "").unwrap_err().to_string().contains("another version"));
     }
 

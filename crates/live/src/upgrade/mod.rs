@@ -19,11 +19,9 @@ use fabric_model::ids::NodeId;
 use crate::event_log::{Entry, EventLog};
 use crate::folder::{DIRECTORY, EVENT_LOG, Folder, LOAD_LEFT_OUT, RECORD, WORKLOADS};
 use crate::plan::{self, NodeFormat, Plan};
+use crate::record_folder;
 use schedule::RecordedSchedule;
 use staging::Staging;
-
-/// Where a record goes that has no list of its own files, so that `down` cannot tell them from a user's.
-const EARLIER_RECORD: &str = "record-before-upgrade";
 
 /// Upgrades the fabric in `folder` to this `build`, if another build wrote it. It also upgrades the folder of
 /// any node that is not running, if that has come from before an upgrade.
@@ -61,8 +59,13 @@ pub fn upgrade(folder: &Folder, build: &str) -> Result<()> {
         }
         staging.write(&folder.path(WORKLOADS), &plan::encode_workloads(experiment)?)?;
         if sets_record_aside(&plan) {
-            mark_started(folder, &plan)?;
-            set_record_aside(folder)?;
+            // The first two releases had no such marker, and ignore it.
+            if plan.local_nodes().any(|id| EventLog::is_in(&folder.node(id))) {
+                folder.mark_under_way()?;
+            }
+            if folder.path(RECORD).is_dir() && record_folder::check_record(folder).is_err() {
+                record_folder::set_aside(folder)?;
+            }
         }
     }
     staging.write(&folder.path(DIRECTORY), plan.directory().as_bytes())?;
@@ -84,32 +87,6 @@ fn outdated_nodes(folder: &Folder, plan: &Plan) -> Vec<(NodeId, NodeFormat)> {
     let nodes = plan.fabric.topology.nodes();
     let formats = nodes.map(|id| (id, node_files::format_of(folder, plan, id, of_plan)));
     formats.filter(|&(id, it)| it != NodeFormat::Current && folder.process(id).is_none()).collect()
-}
-
-/// The first two releases had none of these markers, and ignore them.
-fn mark_started(folder: &Folder, plan: &Plan) -> Result<()> {
-    for id in plan.local_nodes().filter(|&id| EventLog::is_in(&folder.node(id))) {
-        if plan.fabric.topology.is_host(id) {
-            folder.mark_started(id)?;
-        }
-        folder.mark_under_way()?;
-    }
-    Ok(())
-}
-
-fn set_record_aside(folder: &Folder) -> Result<()> {
-    let record = folder.path(RECORD);
-    if record.is_dir() && crate::record_folder::check_record(folder).is_err() {
-        // The earlier build may have written another since an upgrade that was cut short.
-        let numbered = (2..u32::MAX).map(|number| format!("{EARLIER_RECORD}-{number}"));
-        let mut paths =
-            [EARLIER_RECORD.to_owned()].into_iter().chain(numbered).map(|it| folder.path(&it));
-        let aside =
-            paths.find(|path| !path.exists()).context("no name is free for the earlier record")?;
-        fabric_durable::rename(&record, &aside)
-            .with_context(|| format!("cannot move {}", record.display()))?;
-    }
-    Ok(())
 }
 
 /// Whether this build's `experiment` has every message of the load that the event logs here know of.

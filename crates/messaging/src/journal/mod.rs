@@ -91,8 +91,23 @@ impl Journal {
 
     /// Makes `entries` durable. `state` has them applied.
     pub fn commit(&mut self, entries: &[Entry], state: &DurableState) -> Result<(), Error> {
-        let committed = self.append(entries).and_then(|()| self.compact(state));
-        committed.map_err(|error| Error::disk(&self.path, &error))
+        self.write(entries).and_then(|()| self.rewrite_if_due(state))
+    }
+
+    /// Whether [`Self::write`] has a rewrite to put in place, even if it is given no entries.
+    pub fn has_finished_rewrite(&self) -> bool {
+        self.rewrite.as_ref().is_some_and(|rewrite| rewrite.writer.is_finished())
+    }
+
+    /// The first half of [`Self::commit`], which is all that waits for the disk.
+    pub fn write(&mut self, entries: &[Entry]) -> Result<(), Error> {
+        let written = self.append(entries).and_then(|()| self.finish_rewrite());
+        written.map_err(|error| Error::disk(&self.path, &error))
+    }
+
+    /// The second half of [`Self::commit`]. `state` has every entry applied that was written, and no other.
+    pub fn rewrite_if_due(&mut self, state: &DurableState) -> Result<(), Error> {
+        self.start_rewrite(state).map_err(|error| Error::disk(&self.path, &error))
     }
 
     /// Cuts off a torn frame. What a killed process left may not have reached the disk yet.
@@ -113,7 +128,7 @@ impl Journal {
         written.and_then(|()| self.file.sync_data()).inspect_err(|_| _ = self.file.set_len(length))
     }
 
-    fn compact(&mut self, state: &DurableState) -> io::Result<()> {
+    fn finish_rewrite(&mut self) -> io::Result<()> {
         if let Some(rewrite) = self.rewrite.take_if(|rewrite| rewrite.writer.is_finished()) {
             let mut file = rewrite.writer.join().expect("writing a snapshot does not panic")?;
             self.file.seek(SeekFrom::Start(rewrite.tail_offset))?;
@@ -122,6 +137,10 @@ impl Journal {
             fabric_durable::rename(&self.path.with_extension(NEXT), &self.path)?;
             self.file = file;
         }
+        Ok(())
+    }
+
+    fn start_rewrite(&mut self, state: &DurableState) -> io::Result<()> {
         let length = self.file.stream_position()?;
         if self.rewrite.is_none() && length as usize > 2 * state.weight() + SLACK_BYTES {
             let (path, owner, state) = (self.path.clone(), self.owner, state.clone());

@@ -13,14 +13,12 @@ use fabric_tls::Stream;
 use parking_lot::Mutex;
 
 use super::{BackupRequest, BackupResponse, receive, send, tune};
-use crate::Error;
 use crate::journal::{Journal, Owner};
 use crate::state::{DurableState, Progress};
+use crate::{Error, MAX_WRITE_TIME};
 
 /// How often a backup tells its NIC that a slow write is still under way.
 const WRITING_PERIOD: Duration = Duration::from_millis(500);
-/// A disk that takes longer than this for one write is taken to have failed, so its NIC hears no more.
-const MAX_WRITE_TIME: Duration = Duration::from_secs(60);
 
 /// The copies that a node keeps. Each NIC that is connected has a thread, because the whole fabric
 /// would wait for a node whose event loop waited for so many writes.

@@ -80,6 +80,14 @@ impl Server {
         }
     }
 
+    /// Frees the places of the clients that have gone, without taking their last requests.
+    pub fn remove_closed(&self, state_machine: &mut StateMachine) {
+        let mut clients = self.shared.clients.lock();
+        for (id, _) in clients.extract_if(.., |_, connection| connection.is_closing()) {
+            state_machine.handle_hang_up(id);
+        }
+    }
+
     /// Lets clients be welcomed for a while longer. A client takes a welcome as the sign that its
     /// NIC is there, so a NIC whose main thread is stuck, as on its disk, must not give one.
     pub fn note_alive(&self) {
@@ -123,6 +131,13 @@ fn accept_clients(listener: &TcpListener, shared: &Arc<Shared>) {
             continue;
         };
         present.retain(|connection| connection.strong_count() > 0);
+        // A client takes a hang-up for a sign of life, as it does a welcome.
+        while present.len() >= CLIENTS
+            && shared.is_stuck()
+            && !shared.is_closed.load(Ordering::SeqCst)
+        {
+            thread::sleep(Duration::from_millis(50));
+        }
         if present.len() >= CLIENTS {
             // Those who never say hello must not keep out those who would.
             let is_unauthenticated =

@@ -1,7 +1,8 @@
 //! Every decision of an endpoint, without I/O or a clock.
 //!
 //! A round is: any number of `handle_*` calls, then [`StateMachine::decide`], whose entries the
-//! caller makes durable, and only then [`StateMachine::release`].
+//! caller makes durable, and only then [`StateMachine::release`]. While a slow disk holds that up, the
+//! caller offers no request, datagram or backup's answer, and calls [`StateMachine::await_own_disk`].
 
 mod fencing;
 mod patience;
@@ -66,6 +67,7 @@ pub struct StateMachine {
     /// The furthest progress that a leaf has said that it stores, once one has answered.
     leaf_progress: Option<LeafProgress>,
     is_a_leaf_down: bool,
+    is_a_leaf_writing: bool,
     /// The leaves' LSN when the backups were last asked again, because no copy seemed to reach it.
     sought_lsn: u64,
     /// The number of the present round, from 1.
@@ -110,7 +112,7 @@ pub struct StateMachine {
     /// For each stream, the LSN of its latest arrival, until that is committed. That of one which came
     /// before the endpoint served is not known yet.
     uncommitted_arrivals: BTreeMap<StreamId, Option<u64>>,
-    /// Since when it has waited for its backups' disks without making up for that time.
+    /// Since when it has waited for disks without making up for that time.
     disk_wait_since_ns: Option<u64>,
     wall_clock: Option<WallClock>,
 
@@ -132,6 +134,7 @@ impl StateMachine {
             freshness: None,
             leaf_progress: None,
             is_a_leaf_down: false,
+            is_a_leaf_writing: false,
             sought_lsn: 0,
             round: 1,
             unconfirmed_replies: VecDeque::new(),

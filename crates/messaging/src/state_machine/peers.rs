@@ -32,7 +32,7 @@ enum Contents {
     },
     /// The answer if they have not, and the inbox has room for them. Any other is a plain receipt.
     Gap(Receipt),
-    /// A message has arrived, and its receipt waits for the receiver's backups. It confirms nothing.
+    /// A message has arrived, and its receipt waits for the receiver's disks. It confirms nothing.
     Storing,
 }
 
@@ -129,13 +129,16 @@ impl StateMachine {
         if self.early_bytes < INBOX_BYTES {
             self.early_bytes += limits::weight(bytes);
             self.early_datagrams.push((src, bytes.to_vec()));
-            if let Some(((priority, Contents::Message { .. }), _)) = frame::decode(bytes)
-                && let stream = (StreamId { peer: src, priority })
-                && self.problem_with(stream).is_none()
-            {
+            if let Some(stream) = self.stream_of_message(src, bytes) {
                 self.uncommitted_arrivals.insert(stream, None);
             }
         }
+    }
+
+    /// The stream of the datagram that has come from `src`, if it holds a message.
+    pub(super) fn stream_of_message(&self, src: u32, bytes: &[u8]) -> Option<StreamId> {
+        let ((priority, Contents::Message { .. }), _) = frame::decode(bytes)? else { return None };
+        Some(StreamId { peer: src, priority }).filter(|&it| self.problem_with(it).is_none())
     }
 
     fn handle_message(

@@ -104,7 +104,11 @@ impl Retransmitter {
             weight += limits::weight(&pending.message.payload);
             has_room
         });
-        let due = self.next..stream.floor() + window.count() as u64;
+        // A receiver that lacks an earlier message would drop a later one, and no query could follow until
+        // that had crossed.
+        let end =
+            if self.is_owed_a_receipt { self.next } else { stream.floor() + window.count() as u64 };
+        let due = self.next..end;
         self.next = due.end;
         self.in_transport += due.clone().count();
         if self.in_transport == 0 {

@@ -19,9 +19,10 @@ use crate::folder::{DIRECTORY, Folder};
 use crate::layout::Layout;
 
 /// Names the format of a fabric's folder. It changes with the [`Essentials`], and with the nodes' files.
-const TAG: [u8; 8] = *b"folder 6";
-/// Folder 5 has the same plan. Its build knows neither of staged files nor of a load that is left out.
-const TAG_BEFORE: [u8; 8] = *b"folder 5";
+const TAG: [u8; 8] = *b"folder 7";
+/// These have the same plan. Their builds cannot read the bookmarks in event logs, and the first knows neither
+/// of staged files nor of a load that is left out.
+const TAGS_BEFORE: [[u8; 8]; 2] = [*b"folder 5", *b"folder 6"];
 
 /// What a plan holds that does not follow from its scenario.
 #[derive(Serialize, Deserialize)]
@@ -41,7 +42,7 @@ pub(crate) enum NodeFormat {
     First,
     /// That of the second release, commit 95afe40e.
     Second,
-    /// That of folders 4 to 6.
+    /// That of folders 4 to 7.
     Current,
 }
 
@@ -61,7 +62,7 @@ pub(crate) fn encode(essentials: Essentials, build: &str, plan: &impl Serialize)
 }
 
 fn decode(body: &[u8]) -> Option<PlanFile<'_>> {
-    (body.starts_with(&TAG) || body.starts_with(&TAG_BEFORE))
+    (body.starts_with(&TAG) || TAGS_BEFORE.iter().any(|tag| body.starts_with(tag)))
         .then(|| postcard::from_bytes(body).ok())?
 }
 
