@@ -23,6 +23,7 @@ const GONE: &str = "gone";
 /// An empty file that says that the fabric has got past its start.
 const UNDER_WAY: &str = "locks/under-way";
 const PLUGIN_FAILED: &str = "locks/plug-in-failed";
+const UPGRADED: &str = "locks/upgraded";
 const DREW_ID: &str = "locks/drew-id";
 const ASKED_FOR_ID: &str = "locks/asked-for-id";
 
@@ -189,6 +190,20 @@ impl Folder {
 
     pub(crate) fn mark_load_left_out(&self) -> Result<()> {
         if self.is_load_left_out() { Ok(()) } else { mark(&self.path(LOAD_LEFT_OUT)) }
+    }
+
+    /// Whether another build made the fabric.
+    pub(crate) fn was_upgraded(&self) -> bool {
+        self.path(UPGRADED).exists()
+    }
+
+    pub(crate) fn mark_upgraded(&self) -> Result<()> {
+        mark(&self.path(UPGRADED))
+    }
+
+    /// The file that lists the backups which an upgrade has taken from `host`, until its NIC has heard them.
+    pub(crate) fn former_backups(&self, host: NodeId) -> PathBuf {
+        self.lock(host).with_extension("former-backups")
     }
 
     /// Whether the fabric's present plug-in has ended a NIC on this machine.

@@ -18,6 +18,8 @@ use crate::gaps::Gaps;
 use crate::plan::{Origin, Plan};
 use crate::recorded::Recorded;
 use crate::resent::Resent;
+use crate::status::StatusReport;
+use crate::tentative::Tentative;
 use crate::{client_rows, totals};
 
 /// The tag of messages that only their receivers wrote down.
@@ -33,6 +35,8 @@ pub fn gather(folder: &Folder, plan: &Plan) -> Result<PathBuf> {
     let mut gaps = Gaps::default();
     let mut resent = Resent::default();
     let mut recorded = Recorded::read(folder, plan.id).context("the record cannot be written")?;
+    let (mut tentative, mut has_other_machine) = (Tentative::default(), false);
+    let skew = plan.timing.longest_rtt * 2;
     for node in plan.fabric.topology.nodes() {
         // A node refuses the folder of another fabric, so that is as good as a lost disk.
         let dir = folder.node(node);
@@ -52,15 +56,23 @@ pub fn gather(folder: &Folder, plan: &Plan) -> Result<PathBuf> {
                 builds.insert(build.clone());
             }
         }
+        has_other_machine |= !entries.is_empty() && !plan.layout.is_here(node);
+        if plan.can_load_be_taken_over() && plan.fabric.topology.is_host(node) {
+            let last_reported = StatusReport::read(folder, node).unwrap_or_default().now;
+            tentative.add_event_log(&entries, last_reported, skew);
+        }
         gaps.add_event_log(node, &entries);
         resent.add_event_log(node, &entries);
         fabric.faults.extend(outages(node, &entries));
         records.extend(totals::with_one_set(node, records_in(node, entries), &plan.fabric));
     }
     resent.merge(&mut records);
+    if !has_other_machine {
+        tentative.withhold(&mut records);
+    }
     let history = client_rows::read(folder, plan).context("the record cannot be written")?;
     end = history.iter().map(|(_, entry)| client_rows::time(entry.at_ns)).fold(end, Time::max);
-    let unrecorded = gaps.finish(&records, end, plan.timing.longest_rtt * 2);
+    let unrecorded = gaps.finish(&records, end, skew);
     for (host, entry) in &history {
         records.push(client_rows::record(*host, entry, plan.client_tag, end)?);
     }
@@ -91,7 +103,7 @@ pub fn gather(folder: &Folder, plan: &Plan) -> Result<PathBuf> {
             records,
             fabric_engine::RunOutput { writer, summary },
         )?;
-        recorded.write(folder)
+        recorded.write(folder, dir)
     })
 }
 

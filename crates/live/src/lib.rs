@@ -26,6 +26,7 @@ mod record_folder;
 mod recorded;
 mod resent;
 mod status;
+mod tentative;
 mod token;
 mod totals;
 mod tuning;

@@ -2,10 +2,12 @@
 
 use anyhow::{Result, ensure};
 use fabric_messaging::protocol::token_as_carried;
+use fabric_model::Experiment;
+use fabric_model::schemes::AnyScheme;
 use fabric_scenario::Shipped;
 
 use crate::folder::{Folder, PLAN};
-use crate::plan::{Options, Plan};
+use crate::plan::{Options, Origin, Plan};
 use crate::upgrade::upgrade;
 use crate::{corrected_law, token};
 
@@ -45,7 +47,12 @@ impl Plan {
             options.silence.get_or_insert(saved.timing.silence);
             options.spread.base_port.get_or_insert(saved.layout.base_port);
         }
-        let (plan, experiment, origin) = Self::work_out(&options)?;
+        let (plan, experiment, origin) = match &saved {
+            Some(saved) if folder.was_upgraded() => {
+                saved.work_out_with_own_defaults(folder, &options)?
+            }
+            _ => Self::work_out(&options)?,
+        };
         let Some(saved) = saved else {
             let lock = folder.lock_for_starting()?;
             if folder.path(PLAN).exists() {
@@ -70,6 +77,19 @@ impl Plan {
             folder.root().display()
         );
         Ok(saved)
+    }
+
+    /// Works out what the `options` ask of this fabric, which has the defaults of the build that made it. So
+    /// what they leave out is as the fabric has it. Options that do not fit those settings are taken alone.
+    fn work_out_with_own_defaults(
+        &self,
+        folder: &Folder,
+        options: &Options,
+    ) -> Result<(Self, Experiment, Origin)> {
+        let has_plugin = matches!(self.fabric.scheme, AnyScheme::Plugin(_));
+        let mut completed = options.clone();
+        completed.request.defaults = Origin::read(folder)?.settings(has_plugin)?;
+        Self::work_out(&completed).or_else(|_| Self::work_out(options))
     }
 
     /// Returns the plan that is kept in `folder`, after upgrading the folder. A fabric that has no token

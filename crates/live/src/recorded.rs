@@ -6,10 +6,12 @@
 use std::collections::{BTreeMap, HashMap};
 use std::fs;
 use std::io::ErrorKind;
+use std::path::Path;
 
 use anyhow::{Context, Result};
 use fabric_model::ids::NodeId;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 use crate::checksum;
 use crate::event_log::Entry;
@@ -33,7 +35,7 @@ impl Recorded {
                 let bytes = bytes.with_context(|| format!("cannot read {}", path.display()))?;
                 Some(checksum::decode(&bytes).with_context(|| {
                     format!(
-                        "{} is damaged. Delete it: the earlier record is then kept beside the new one",
+                        "{} is damaged. Put it back, or delete it: the new record then lacks the rows of any disk that was lost",
                         path.display()
                     )
                 })?)
@@ -51,13 +53,28 @@ impl Recorded {
         Ok(all)
     }
 
-    /// A record whose entries were not kept may have rows that the next one lacks, so it is set aside.
-    pub fn write(&self, folder: &Folder) -> Result<()> {
-        if !folder.path(RECORDED).exists() && folder.path(RECORD).exists() {
+    /// Keeps them for the record in `new`. An earlier build has kept none for its own record, so that is set
+    /// aside if it shows more.
+    pub fn write(&self, folder: &Folder, new: &Path) -> Result<()> {
+        if !folder.path(RECORDED).exists() && shows_more(&folder.path(RECORD), new) {
             record_folder::set_aside(folder)?;
         }
         folder.write(RECORDED, &checksum::encode(self))
     }
+}
+
+/// Whether the summary of the record in `earlier` counts more of anything than that of the one in `new`.
+fn shows_more(earlier: &Path, new: &Path) -> bool {
+    let [earlier, new] = [earlier, new].map(|dir| {
+        let summary = fs::read(dir.join("summary.json")).unwrap_or_default();
+        serde_json::from_slice::<Value>(&summary).unwrap_or_default()
+    });
+    ["messages", "drops", "pause", "watchdog"].into_iter().any(|group| {
+        let mut counts = earlier[group].as_object().into_iter().flatten();
+        counts.any(|(name, count)| {
+            count.as_u64().unwrap_or(0) > new[group][name].as_u64().unwrap_or(0)
+        })
+    })
 }
 
 /// Returns the `earlier` entries, and behind them those of an event log that they lack. Equal entries are

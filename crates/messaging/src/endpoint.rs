@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use crate::journal::{Journal, Owner};
-use crate::replication::{Dialer, Link};
+use crate::replication::{Dialer, JournalCopy, Link};
 use crate::server::Server;
 use crate::state::Entry;
 use crate::state_machine::{Effect, StateMachine, WallClock};
@@ -28,6 +28,8 @@ pub struct Endpoint {
     links: Vec<Link>,
     /// Datagrams since the last poll, with their sources.
     arrivals: Vec<(u32, Vec<u8>)>,
+    /// Copies of the journal that have been offered since then.
+    copies: Vec<JournalCopy>,
     polls: u64,
     /// After a failed write the durable state is ahead of the disk, and nothing more may be let
     /// out.
@@ -73,6 +75,7 @@ impl Endpoint {
             commit: None,
             links,
             arrivals: Vec::new(),
+            copies: Vec::new(),
             polls: 0,
             failure: None,
         })
@@ -215,6 +218,12 @@ impl Endpoint {
         Witness(self.state_machine)
     }
 
+    /// Offers a `copy` from a node that is no backup. It replaces the journal if it is further on, and the
+    /// endpoint has yet to catch up.
+    pub fn restore(&mut self, copy: JournalCopy) {
+        self.copies.push(copy);
+    }
+
     /// A datagram has arrived whole.
     pub fn receive(&mut self, src: u32, bytes: Vec<u8>) {
         self.arrivals.push((src, bytes));
@@ -322,6 +331,7 @@ impl Endpoint {
     }
 
     fn decide(&mut self, now_ns: u64) -> Result<Vec<Entry>, Error> {
+        self.copies.drain(..).for_each(|copy| self.state_machine.restore(copy.0));
         for (index, link) in self.links.iter_mut().enumerate() {
             link.report(index, &mut self.state_machine);
         }

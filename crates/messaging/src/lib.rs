@@ -39,7 +39,7 @@ pub use disk_write::{DiskWrite, MAX_WRITE_TIME};
 pub use endpoint::{Endpoint, Witness};
 pub use error::Error;
 pub use record::{journal_with_history, latest_copy, read_history};
-pub use replication::{BackupStore, Dialer};
+pub use replication::{BackupStore, Dialer, JournalCopy};
 pub use state::format_2::epoch_of_format_2;
 pub use state::format_3::upgraded_lsn;
 pub use state::{HistoryEntry, Progress, Role};

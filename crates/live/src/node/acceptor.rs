@@ -209,3 +209,37 @@ impl Acceptor {
         socket.flush()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Options;
+
+    #[test]
+    fn every_host_may_call_at_once_and_take_several_silences_for_its_handshake() {
+        let (dir, mut options) = (tempfile::tempdir().unwrap(), Options::default());
+        let scenario = dir.path().join("scenario.toml");
+        std::fs::write(&scenario, "topology = { kind = 'star', hosts = 100 }").unwrap();
+        options.request.scenario = Some(scenario);
+        let folder = Folder::at(dir.path()).unwrap();
+        let plan = Plan::make(&folder, &options).unwrap();
+        let (mut acceptor, mut scratch) =
+            (Acceptor::open(&folder, &plan, NodeId(0)).unwrap(), [0; 1024]);
+        let address = plan.layout.link_address(NodeId(0));
+        let mut call = |id| {
+            let dialled = Key::of(&plan).dial([NodeId(id), NodeId(0)], address, WallTime::ZERO);
+            let (mut socket, _) = dialled.unwrap();
+            while socket.take().unwrap().is_none() {
+                socket.flush().unwrap();
+                acceptor.serve(&mut scratch, WallTime::ZERO);
+                socket.fill(&mut scratch, WallTime::ZERO).unwrap();
+            }
+            socket
+        };
+        let _calls = Vec::from_iter((1..100).map(&mut call));
+        acceptor.drop_overdue(plan.timing.silence * 2);
+        assert_eq!(acceptor.callers.len(), 99);
+        acceptor.drop_overdue(plan.timing.silence * (SILENCES_PER_HANDSHAKE + 1));
+        assert_eq!(acceptor.callers.len(), 0);
+    }
+}

@@ -42,10 +42,11 @@ impl<'a> Backups<'a> {
             .any(|host| self.plan.backups_of(host).contains(&self.node))
     }
 
-    /// Serves a caller that has proved that it knows the token, if this node is its backup.
+    /// Serves a caller that has proved that it knows the token, if it is a host. Before an upgrade, this node may
+    /// have been the backup of any.
     pub fn serve(&mut self, host: NodeId, stream: Stream) {
         let is_node = host.index() < self.plan.fabric.topology.node_count();
-        if !is_node || !self.plan.backups_of(host).contains(&self.node) {
+        if !is_node || !self.plan.fabric.topology.is_host(host) {
             return;
         }
         // The host has other backups, so a switch that cannot keep a copy goes on forwarding.
@@ -57,11 +58,10 @@ impl<'a> Backups<'a> {
     }
 }
 
-/// Makes the function with which `host` connects to its backups.
-pub(super) fn dialer(plan: &Plan, host: NodeId, key: Key) -> Dialer {
+/// Makes the function with which `host` connects to these `backups`.
+pub(super) fn dialer(plan: &Plan, host: NodeId, backups: &[NodeId], key: Key) -> Dialer {
     let patience = plan.timing.silence;
-    let backups = plan.backups_of(host).into_iter();
-    let addresses: Vec<_> = backups.map(|id| (id, plan.layout.link_address(id))).collect();
+    let addresses: Vec<_> = backups.iter().map(|&id| (id, plan.layout.link_address(id))).collect();
     Arc::new(move |id| {
         let found = addresses.iter().find(|(backup, _)| backup.0 == id);
         let &(backup, address) = found.ok_or(io::ErrorKind::NotFound)?;

@@ -9,7 +9,7 @@
 //! On several machines, a node first learns the fabric's id (`founding`).
 //! The `acceptor` holds each incoming connection until it has shown its `credentials`. A host also
 //! runs a messaging endpoint for its clients, which the `nic_adapter` connects to the model's NIC.
-//! A few other nodes keep copies of the endpoint's journal (`backups`), and the host's `leaves` store
+//! A few other nodes keep copies of the endpoint's journal (`backups`, `former_backups`), and the host's `leaves` store
 //! how far that journal has got, to detect a disk that was rolled back (`rollback_guard`). A
 //! restarted host also compares its journal with the other hosts' (`peer_check`), and tells its
 //! operator if it cannot prove that the journal is the latest (`rollback_warning`). What has
@@ -19,6 +19,7 @@ mod acceptor;
 mod backups;
 mod credentials;
 mod device;
+mod former_backups;
 mod founding;
 mod heartbeat;
 mod leaf_cache;

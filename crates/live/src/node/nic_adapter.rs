@@ -19,6 +19,7 @@ use super::acceptor::listen;
 use super::backups::dialer;
 use super::credentials::Key;
 use super::device::Device;
+use super::former_backups::FormerBackups;
 use super::leaf_cache::LeafCache;
 use super::leaves::Leaves;
 use super::links::{LinkEvent, Links};
@@ -54,6 +55,7 @@ pub(super) struct NicAdapter<'a> {
     callers: BTreeSet<NodeId>,
     /// Whether the other hosts' answers would let it serve.
     has_heard_enough_peers: bool,
+    former_backups: FormerBackups,
     leaves: Leaves,
     leaf_cache: LeafCache,
     warning: RollbackWarning,
@@ -93,7 +95,7 @@ impl<'a> NicAdapter<'a> {
         if !had_journal {
             warning.note_lost_journal().context(CANNOT_WARN)?;
         }
-        let mut endpoint = Endpoint::open(config, listener, &dialer(plan, host, key))?;
+        let mut endpoint = Endpoint::open(config, listener, &dialer(plan, host, &backups, key))?;
         if let Some(damage) = endpoint.damage() {
             crate::log(format_args!(
                 "At the start, {damage}. It was set aside, to catch up afresh."
@@ -111,6 +113,7 @@ impl<'a> NicAdapter<'a> {
             has_ever_caught_up: false,
             peer_check: None,
             callers: BTreeSet::new(),
+            former_backups: FormerBackups::ask(folder, plan, host, key)?,
             leaves: Leaves::new(plan, host),
             leaf_cache,
             has_heard_enough_peers: false,
@@ -145,7 +148,7 @@ impl<'a> NicAdapter<'a> {
     }
 
     pub fn awaited_backup(&self) -> Option<NodeId> {
-        self.endpoint.awaited_backup().map(NodeId)
+        self.former_backups.awaited().or(self.endpoint.awaited_backup().map(NodeId))
     }
 
     /// A host that this NIC waits for, because it may know that the journal is not the latest.
@@ -334,7 +337,16 @@ impl<'a> NicAdapter<'a> {
             awake_ns: paced_ns(links.uptime),
             unlinked_ns: paced_ns(links.uptime - self.linked_at),
         });
-        if let Some(leaf_progress) = self.leaves.progress(links.uptime) {
+        for copy in self.former_backups.take_copies(&self.gone_hosts) {
+            if copy.lsn() > self.endpoint.lsn() {
+                self.warning.assess(Freshness::Doubtful, true).context(CANNOT_WARN)?;
+                self.endpoint.restore(copy);
+            }
+        }
+        // The endpoint does not begin to catch up until it is told what the leaves know.
+        if self.former_backups.awaited().is_none()
+            && let Some(leaf_progress) = self.leaves.progress(links.uptime)
+        {
             self.handle_leaf_progress(leaf_progress)?;
             self.endpoint.set_is_a_leaf_down(!self.leaves.have_all_answered());
             self.endpoint.handle_any_leaf_pong(self.leaves.any_pong_round());
@@ -368,6 +380,7 @@ impl<'a> NicAdapter<'a> {
         }
         if let Some(progress) = self.endpoint.replicated() {
             self.leaves.report(progress, links);
+            self.former_backups.forget();
         }
         Ok(())
     }

@@ -357,3 +357,36 @@ fn keepers_of(plan: &Plan, host: NodeId) -> impl Iterator<Item = NodeId> {
 fn is_nobody(unheard: &Option<Vec<NodeId>>) -> bool {
     unheard.as_ref().is_some_and(Vec::is_empty)
 }
+
+#[cfg(test)]
+mod tests {
+    use fabric_model::ids::QpId;
+
+    use super::*;
+    use crate::bookmarks::Bookmarks;
+
+    #[test]
+    fn a_neighbour_is_sent_only_what_follows_the_last_bookmark_that_both_disks_agree_on() {
+        let mut plan = crate::wiring::tests::plan("kind = 'star', hosts = 2", 1);
+        plan.has_load = true;
+        let (host, switch) = (NodeId(0), NodeId(2));
+        let switch_with = |ids: &mut dyn Iterator<Item = usize>| {
+            let mut outcomes = Outcomes::new(&plan, switch, false);
+            for id in ids.map(|id| MessageId(id as u64)) {
+                let event = Event::Delivered { id, src: NodeId(1), qp: QpId(0), sequence: 0 };
+                outcomes.keep(&Record { at: Time::ZERO, node: host, event });
+            }
+            outcomes
+        };
+        let (first, mut heard) = (switch_with(&mut (0..6 * BLOCK)), Bookmarks::default());
+        (1..=6).for_each(|it| heard.add(first.peers[&host].bookmark(&first.hashes, it).unwrap()));
+        let skipped = |ids: &mut dyn Iterator<Item = usize>| {
+            let mut restarted = switch_with(ids);
+            restarted.handle_join(host, &heard.to_offer(), WallTime::ZERO);
+            restarted.peers[&host].exchange.shared / BLOCK
+        };
+        assert_eq!(skipped(&mut (0..7 * BLOCK)), 6);
+        assert_eq!(skipped(&mut (0..5 * BLOCK + 1).chain(9 * BLOCK..11 * BLOCK)), 5);
+        assert_eq!(skipped(&mut (1..7 * BLOCK)), 0);
+    }
+}

@@ -4,7 +4,7 @@ use std::fs;
 
 use anyhow::{Context, Result};
 use fabric_model::Experiment;
-use fabric_scenario::{Loader, Request};
+use fabric_scenario::{Loader, Request, Scenario};
 use serde::{Deserialize, Serialize};
 
 use crate::checksum;
@@ -29,13 +29,36 @@ impl Origin {
         folder.write("origin", &checksum::encode(self))
     }
 
-    pub(super) fn experiment(&self) -> Result<Experiment> {
+    /// Returns an assignment for every setting that the fabric has, under this build's names. The loads, the
+    /// faults and a plug-in are no settings.
+    pub fn settings(&self, has_plugin: bool) -> Result<Vec<String>> {
+        let scenario = self.scenario()?;
+        let mut all: toml::Table = scenario.resolved(&self.label, scenario.seed()).toml.parse()?;
+        all.retain(|key, value| value.is_table() && !(has_plugin && key == "scheme"));
+        let (mut assignments, mut rest) = (Vec::new(), Vec::from_iter(all));
+        while let Some((path, value)) = rest.pop() {
+            match value {
+                toml::Value::Table(table) => {
+                    rest.extend(table.into_iter().map(|(key, it)| (format!("{path}.{key}"), it)));
+                }
+                toml::Value::Array(items) if items.iter().any(toml::Value::is_table) => {}
+                value => assignments.push(format!("{path}={value}")),
+            }
+        }
+        Ok(assignments)
+    }
+
+    fn scenario(&self) -> Result<Scenario> {
         const NAME: &str = "scenario.toml";
         let files = self.files.iter().map(|(name, bytes)| (name.into(), bytes.clone().into()));
         let loader = Loader::stored(files.chain([(NAME.into(), self.toml.clone().into())]));
         let request =
             Request { scenario: Some(NAME.into()), allows_no_load: true, ..Request::default() };
-        let scenario = loader.load(&request)?.with_recorded_scale();
+        Ok(loader.load(&request)?.with_recorded_scale())
+    }
+
+    pub(super) fn experiment(&self) -> Result<Experiment> {
+        let scenario = self.scenario()?;
         let mut experiment = scenario.build(&self.label, scenario.seed())?;
         experiment.fabric.nics_can_restart = true;
         Ok(experiment)

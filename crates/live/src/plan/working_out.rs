@@ -43,7 +43,8 @@ impl Plan {
     pub(crate) fn work_out(options: &Options) -> Result<(Self, Experiment, Origin)> {
         let Options { request, scale, pace, silence, token, spread, .. } = options;
         ensure!(*pace != Some(Duration::ZERO), "--pace must be above 0");
-        let build = |defaults| {
+        let build = |timeouts| {
+            let defaults = [request.defaults.clone(), timeouts].concat();
             let scenario =
                 Scenario::load(&Request { defaults, allows_no_load: true, ..request.clone() })?
                     .run_live_at(scale.unwrap_or(1));

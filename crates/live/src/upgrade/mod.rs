@@ -16,6 +16,7 @@ use fabric_messaging::{BackupStore, Endpoint, latest_copy};
 use fabric_model::Experiment;
 use fabric_model::ids::NodeId;
 
+use crate::checksum;
 use crate::event_log::{Entry, EventLog};
 use crate::folder::{DIRECTORY, EVENT_LOG, Folder, LOAD_LEFT_OUT, RECORD, WORKLOADS};
 use crate::plan::{self, NodeFormat, Plan};
@@ -58,6 +59,8 @@ pub fn upgrade(folder: &Folder, build: &str) -> Result<()> {
             staging.write(&folder.path(LOAD_LEFT_OUT), &[])?;
         }
         staging.write(&folder.path(WORKLOADS), &plan::encode_workloads(experiment)?)?;
+        folder.mark_upgraded()?;
+        note_former_backups(folder, &plan)?;
         if sets_record_aside(&plan) {
             // The first two releases had no such marker, and ignore it.
             if plan.local_nodes().any(|id| EventLog::is_in(&folder.node(id))) {
@@ -100,6 +103,28 @@ fn is_same_schedule(staging: &Staging<'_>, experiment: &Experiment) -> Result<bo
         }
     }
     Ok(recorded.agrees_with(experiment))
+}
+
+/// Lists for each NIC the backups on other machines that the earlier `fabric.json` gives it, and this build does
+/// not. No file can be copied from there, so the NIC asks them itself.
+fn note_former_backups(folder: &Folder, plan: &Plan) -> Result<()> {
+    let listed = fs::read(folder.path(DIRECTORY)).unwrap_or_default();
+    let listed: serde_json::Value = serde_json::from_slice(&listed).unwrap_or_default();
+    for host in plan.local_hosts() {
+        let (earlier, present) = (&listed["nodes"][host.index()]["backups"], plan.backups_of(host));
+        let mut former: Vec<NodeId> = serde_json::from_value(earlier.clone()).unwrap_or_default();
+        former.retain(|&id| {
+            id.index() < plan.layout.homes.len()
+                && !plan.layout.is_here(id)
+                && !present.contains(&id)
+        });
+        if !former.is_empty() {
+            let path = folder.former_backups(host);
+            fabric_durable::write(&path, &checksum::encode(&former))
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+    }
+    Ok(())
 }
 
 /// Another build may have chosen other backups. Each of a host's backups on this machine therefore gets

@@ -90,6 +90,25 @@ impl BackupRequest {
     }
 }
 
+/// A node's copy of a host's journal, which is empty if it has none.
+pub struct JournalCopy(pub(crate) Box<DurableState>);
+
+impl JournalCopy {
+    /// Asks for it on a connection that a [`Dialer`] has made, and waits for the answer.
+    pub fn fetch(stream: &Stream) -> io::Result<Self> {
+        tune(stream).and_then(|()| send(stream, &BackupRequest::Fetch))?;
+        match receive(stream)? {
+            BackupResponse::Copy(copy) => Ok(Self(copy)),
+            _ => Err(io::ErrorKind::InvalidData.into()),
+        }
+    }
+
+    /// The LSN of its last entry.
+    pub fn lsn(&self) -> u64 {
+        self.0.lsn
+    }
+}
+
 /// Makes a connection fail when the other machine stops acknowledging what is sent. TCP's own
 /// backoff would otherwise leave it stalled long after a partition has healed.
 fn tune(stream: &Stream) -> io::Result<()> {

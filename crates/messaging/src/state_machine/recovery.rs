@@ -232,7 +232,7 @@ impl StateMachine {
     }
 
     /// Takes a backup's copy in place of the durable state, if it is further on.
-    pub(super) fn restore(&mut self, copy: Box<DurableState>) {
+    pub fn restore(&mut self, copy: Box<DurableState>) {
         let is_newer = copy.lsn > self.state.lsn;
         let entry = Entry::Snapshot(copy);
         if self.stage == Stage::CatchingUp && is_newer && self.state.admits(&entry) {

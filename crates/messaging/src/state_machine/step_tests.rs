@@ -472,3 +472,20 @@ fn a_client_whose_ack_was_refused_is_sent_no_message() {
     receiver.at(2);
     assert!(matches!(receiver.replies[..], [Reply::Receiving { .. }, Reply::Error(_)]));
 }
+
+#[test]
+fn a_message_whose_query_was_of_no_use_does_not_fail_behind_a_later_one_that_is_slow_to_cross() {
+    let (mut sender, mut receiver) = (TestEndpoint::new(0), TestEndpoint::new(1));
+    let dropped = sender.posts(&["small"], 0).at(0);
+    let unanswered = sender.has_sent(&dropped, true).at(RESEND_NS);
+    sender.has_sent(&unanswered, true).posts(&["large"], MIB / 2);
+    let mut crossing = Vec::new();
+    for now_ns in (RESEND_NS..4 * GIVE_UP_NS).step_by(10) {
+        crossing.extend(sender.at(now_ns));
+        crossing.iter().for_each(|it| sender.state_machine.handle_send_progress(it.datagram_id));
+        let has_crossed = |it: &mut Datagram| it.bytes.len() < MIB / 4 || now_ns > 2 * GIVE_UP_NS;
+        let crossed = Vec::from_iter(crossing.extract_if(.., has_crossed));
+        sender.has_sent(&crossed, true).gets(&receiver.gets(&crossed).at(now_ns));
+    }
+    assert_eq!(sender.outcomes(), [Delivered; 2]);
+}

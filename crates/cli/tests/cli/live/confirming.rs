@@ -282,14 +282,14 @@ fn on_several_machines_an_unused_nic_outlasts_a_dead_backup_and_then_a_lost_link
 fn a_nic_that_meets_its_leaf_at_time_zero_again_does_not_take_itself_for_new() {
     let load = "nic.qps = 'per-message'
         background = [{ hosts = '0-3', load = 0.1, bytes = '20kB', duration = '200us' }]";
-    // A machine that has been replaced has no marker, and a host without clients has no journal.
-    for (has_marker, messages) in [(true, 4), (false, 4), (false, 0)] {
+    // A folder that has been put back may mark it as new, and a host without clients has no journal.
+    for (has_marker, messages) in [(false, 4), (true, 4), (true, 0)] {
         let live = Live::up(&format!("{}{load}", star(4)), "--pace 200us");
         live.deliver((0, 2), 0..messages);
         live.wait_for_simulated_time(1500);
         live.kill_and_empty(&[0, 4]);
-        if !has_marker {
-            _ = fs::remove_file(live.test_dir.path("machine-0/locks/0.started"));
+        if has_marker {
+            live.test_dir.write("machine-0/locks/0.unstarted", "");
         }
         // Host 0 reaches the switch before any host that knows the time.
         (1..4).for_each(|id| live.signal(id, Signal::STOP));

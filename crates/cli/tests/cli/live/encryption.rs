@@ -194,3 +194,21 @@ assert ask("status k") == ["status", "k", "unknown"]
 "#,
     );
 }
+
+#[test]
+fn a_machine_that_takes_its_own_name_for_loopback_lists_the_address_that_others_reach() {
+    let Some(hub) = Namespace::hub() else { return };
+    let (machines, live) = ([1, 2].map(|it| hub.add_machine(it)), Live::new(&star(4), 2));
+    let ups =
+        ["127.0.1.1,192.0.2.2", "192.0.2.1,127.0.1.1"].into_iter().enumerate().map(|(it, all)| {
+            let up =
+                format!("live up scenario.toml --dir machine-{it} --machines {all} --machine {it}");
+            live.test_dir
+                .start_under(&machines[it].wrapper(), &format!("{up} --token {LONG_TOKEN}"))
+        });
+    Vec::from_iter(ups).into_iter().for_each(|up| _ = up.wait().exits(0));
+    for dir in &live.dirs {
+        let send = format!("send --dir {dir} --host 0 --to 1 hello");
+        live.test_dir.start_under(&hub.wrapper(), &send).wait().exits(0);
+    }
+}

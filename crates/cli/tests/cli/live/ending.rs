@@ -110,3 +110,14 @@ fn machines_join_only_if_they_run_the_same_plug_in() {
     live.deliver((0, 2), 1..2);
     live.expect(2, 0..2);
 }
+
+#[test]
+fn a_nic_that_waits_for_its_leaf_frees_the_places_of_clients_that_have_gone() {
+    let live = Live::up(TWO_RACKS, "");
+    [0, 4].into_iter().for_each(|id| live.kill(id));
+    let _restart = live.test_dir.start("live restart 0 --dir machine-0");
+    let nic = live.nic(0);
+    for _ in 0..2 * fabric_messaging::limits::CLIENTS {
+        Client::connect(&nic).unwrap();
+    }
+}

@@ -1,5 +1,6 @@
 //! Nothing goes wrong among nodes that have not failed, whatever else the fabric does.
 
+use fabric_messaging::limits::CLIENTS;
 use fabric_messaging::protocol::State;
 use rustix::fs::{FlockOperation, fcntl_lock};
 
@@ -377,7 +378,8 @@ impl SlowDisks {
         let library = live.test_dir.compile_library("hold_syncs", include_str!("hold_syncs.c"));
         let hold = live.test_dir.path("hold");
         let wrapper = format!("env LD_PRELOAD={} HOLD_SYNCS={}", library.display(), hold.display());
-        let up = "live up scenario.toml --pace 500us --silence 600s --dir machine-0";
+        let silence = if options.contains("--silence") { "" } else { "--silence 600s" };
+        let up = format!("live up scenario.toml --pace 500us {silence} --dir machine-0");
         live.test_dir.start_under(&wrapper, &format!("{up} {options}")).wait().exits(0);
         Self(live)
     }
@@ -409,6 +411,60 @@ fn a_message_does_not_fail_while_its_receivers_backups_are_writing() {
         disks.release_later();
         assert_delivered(&mut client);
     }
+}
+
+#[test]
+fn a_slow_disk_at_a_nic_or_a_leaf_fails_no_message_and_holds_up_no_other_host() {
+    let disks = SlowDisks::up();
+    let live = &disks.0;
+    live.deliver((0, 1), 0..1);
+    // The second is sent only once the end of the first is stored, because that fills the window.
+    for (round, file) in
+        ["nodes/1/journal", "nodes/0/journal", "nodes/5/marks"].into_iter().enumerate()
+    {
+        let (large, small) = (format!("large-{round}"), format!("small-{round}"));
+        let mut client = live.offer((0, 1), &[(&large, 1 << 20), (&small, 5)]);
+        live.test_dir.write("hold", file);
+        if !file.ends_with("marks") {
+            live.deliver((2, 3), round as u64..round as u64 + 1);
+        }
+        disks.release_later();
+        assert_delivered(&mut client);
+        assert_delivered(&mut client);
+    }
+}
+
+#[test]
+fn a_node_whose_turn_outlasts_the_silence_keeps_its_links() {
+    let load = "reads=[{servers='1',clients='0',bytes='1kB',count=1000,every='100us'}]";
+    let disks = SlowDisks::up_with(&format!("--silence 3s --set {load}"));
+    let live = &disks.0;
+    // A delivery of the load is synced within its turn.
+    live.test_dir.write("hold", "nodes/0/diary");
+    std::thread::sleep(Duration::from_secs(8));
+    std::fs::remove_file(live.test_dir.path("hold")).unwrap();
+    live.deliver((1, 0), 0..1);
+    live.down_and_check();
+    assert_eq!(live.rows("faults"), [""; 0]);
+}
+
+#[test]
+fn recv_gives_up_a_nic_whose_disk_hangs_although_it_has_no_room_for_a_greeting() {
+    let disks = SlowDisks::up();
+    let live = &disks.0;
+    live.deliver((1, 0), 0..1);
+    let (mut receiver, _) = live.ask(0, Request::Receive { after: Some(1) });
+    let nic = Nic { patience: Duration::from_secs(2), ..live.nic(0) };
+    let mut impatient = wait_for("a welcome", || Client::connect(&nic).ok());
+    let nic = live.nic(0);
+    let _others = Vec::from_iter((2..CLIENTS).map(|_| Client::connect(&nic).unwrap()));
+    live.test_dir.write("hold", "nodes/0/journal");
+    receiver.request(&Request::Acknowledge { position: 1 }).unwrap();
+    std::thread::spawn(move || receiver.reply());
+    let ended = std::thread::spawn(move || impatient.reply());
+    wait_for("it to give up", || ended.is_finished().then_some(()));
+    assert!(ended.join().unwrap().unwrap_err().to_string().contains("does not answer"));
+    std::fs::remove_file(live.test_dir.path("hold")).unwrap();
 }
 
 #[test]

@@ -1,5 +1,5 @@
-// Preloaded into a live fabric's nodes. While the file $HOLD_SYNCS exists, a backup's sync does not
-// return if the path of its copy ends in that file's first word, such as "backup-1". If a number
+// Preloaded into a live fabric's nodes. While the file $HOLD_SYNCS exists, a file's sync does not
+// return if its path ends in that file's first word, such as "backup-1". If a number
 // follows the word, the sync fails after so many milliseconds.
 #define _GNU_SOURCE
 #include <errno.h>

@@ -547,3 +547,58 @@ fn a_rack_that_restarts_at_its_old_time_does_not_fail_its_load_as_it_catches_up(
     live.wait_for_simulated_time(clock(2) / 1000);
     live.expect_whole_load();
 }
+
+#[test]
+fn a_replacement_delivers_nothing_again_that_its_rack_did_before_or_while_it_was_cut_off() {
+    // Every few steps has a delivery, so some are on their way to the spines when the rack is cut off.
+    let load =
+        "[[reads]]\nservers = '1'\nclients = '0'\nbytes = '1kB'\ncount = 3000\nevery = '1us'";
+    let live = Live::new(&format!("{TWO_RACKS}{load}"), 2);
+    let addresses = super::confirming::addresses(2);
+    let options = "--place 2-3,5-7=0 --place 0-1,4=1 --pace 500us";
+    let folders = [("machine-0", 0), ("machine-1", 1)];
+    let call = |args: &str| live.test_dir.call(&format!("live {args} --dir machine-1"));
+    let delivered = || {
+        call("down").exits(0);
+        live.test_dir.call("check machine-1/record").exits(3);
+        column(&live.test_dir.call("export machine-1/record deliveries").exits(0).stdout, "id")
+    };
+    live.up_on_machines(&addresses, &folders, options);
+    live.wait_for_simulated_time(50);
+    [6, 7].into_iter().for_each(|id| live.signal(id, Signal::STOP));
+    live.wait_for_clocks(&[0, 1], 3100);
+    // What the spines have not read is lost with them.
+    [6, 7].into_iter().for_each(|id| live.kill(id));
+    let earlier = delivered();
+    std::fs::remove_dir_all(live.test_dir.path("machine-1")).unwrap();
+
+    live.up_on_machines(&addresses, &folders, options);
+    live.wait_until_load_waits(0, true);
+    call("gone 0").exits(0);
+    [0, 1].into_iter().for_each(|host| live.wait_until_load_waits(host, false));
+    let resumed_at = live.node(0)["fabric_time_ns"].as_u64().unwrap() / 1000;
+    live.wait_for_clocks(&[0, 1], resumed_at.max(3000) + 1000);
+    assert_eq!(delivered().len(), 3000);
+    // The replacement's record has the spines' copies of the earlier rows, at their earlier times.
+    let table = live.test_dir.call("export machine-1/record deliveries").stdout;
+    let is_early = |time: &&String| time.parse::<f64>().unwrap() < 3_000_000.0;
+    let copied = column(&table, "time_ns").iter().filter(is_early).count();
+    assert!((1..=copied).contains(&earlier.len()), "{} rows, {copied} copies", earlier.len());
+}
+
+#[test]
+fn a_load_of_many_blocks_of_outcomes_is_delivered_once_whatever_disks_return() {
+    let load = "[[background]]\nhosts = 4\nbytes = '200B'\nload = 0.05\nduration = '600us'";
+    let live = Live::up(&format!("{TWO_RACKS}{load}"), "--pace 500us");
+    live.wait_for_simulated_time(300);
+    let images = [0, 4].map(|id| (id, live.copy_disk(id)));
+    live.wait_for_simulated_time(700);
+    live.call("restart 4").exits(0);
+    images.iter().for_each(|(id, _)| live.kill(*id));
+    images.iter().for_each(|(id, image)| live.replace_disk(*id, image));
+    live.call("up").exits(0);
+    live.kill_and_empty(&[1, 6, 7]);
+    live.call("up").exits(0);
+    live.expect_whole_load();
+    assert!(live.rows("deliveries").len() > 6000);
+}

@@ -110,3 +110,31 @@ fn each_down_does_not_list_the_messages_that_are_still_to_come_again() {
     live.call("up").exits(0);
     assert!(size_after_down() < first + first / 10);
 }
+
+#[test]
+fn a_disk_that_is_lost_or_rolled_back_takes_no_drop_out_of_the_record() {
+    let scenario = "schemes = ['pfc-only']
+        topology = { kind = 'star', hosts = 5 }
+        switch = { buffer = '1MB', headroom = '5kB', xoff = '20kB' }
+        reads = [{ servers = '1-4', clients = '0', bytes = '100kB' }]";
+    let live = Live::up(scenario, "");
+    live.wait_for_simulated_time(300);
+    let drops = || {
+        live.call("down").exits(0);
+        live.test_dir.call("check machine-0/record").exits(1);
+        live.rows("drops")
+    };
+    let first = drops();
+    live.replace_disk(5, &Default::default());
+    for _ in 0..2 {
+        live.call("up").exits(0);
+        let later = drops();
+        assert!(!first.is_empty() && later.starts_with(&first), "{first:?} and then {later:?}");
+    }
+
+    // An earlier build has kept no entries, so its record stays.
+    std::fs::remove_file(live.test_dir.path("machine-0/recorded")).unwrap();
+    live.replace_disk(5, &Default::default());
+    live.call("down").exits(0);
+    live.test_dir.call("check machine-0/record-before-upgrade").exits(1);
+}

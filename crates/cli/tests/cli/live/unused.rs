@@ -137,3 +137,28 @@ fn a_leaf_that_has_restarted_just_after_time_zero_does_not_believe_its_nic_eithe
     live.signal(1, Signal::CONT);
     expect_successor_of_host_2_to_wait(&live, restarts);
 }
+
+#[test]
+fn a_nic_that_hears_no_true_time_still_waits_for_the_dead_host_that_knows_better() {
+    let live = fabric_that_has_forgotten_host_2();
+    live.signal(1, Signal::STOP);
+    let restarts = [2, 3, 4, 5, 6, 7].map(|id| live.start_again(id));
+    wait_for("it to serve", || (live.node(2)["is_serving"] == true).then_some(()));
+    let _client = live.say(2, "recv\n");
+    live.wait_until_it_awaits_host(2, 0);
+    live.signal(1, Signal::CONT);
+    live.call("restart 0").exits(0);
+    live.wait_for_refusal(2, "host 0 holds its receipt for 2 messages");
+    restarts.into_iter().for_each(|it| _ = it.wait());
+}
+
+#[test]
+fn the_first_nics_of_a_new_fabric_wait_for_no_dead_host_on_any_machine() {
+    let live = Live::new(TWO_RACKS, 3);
+    let folders = Vec::from_iter(live.dirs.iter().map(String::as_str).zip(0..));
+    live.up_on_machines(&addresses(3), &folders, "--place 0=0 --place 1=1 --place 2-3=2");
+    live.kill(3);
+    live.deliver((0, 1), 0..1);
+    live.deliver((2, 0), 0..1);
+    assert!(live.nodes().iter().all(|node| node["warning"].is_null()));
+}

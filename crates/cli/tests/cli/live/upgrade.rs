@@ -324,3 +324,38 @@ fn an_upgraded_folder_tells_earlier_clients_not_to_send_the_token() {
     let listed = fs::read(test_dir.path("pair-0/fabric.json")).unwrap();
     assert_eq!(serde_json::from_slice::<Value>(&listed).unwrap()["proves_token"], true);
 }
+
+#[test]
+fn the_options_that_made_a_fabric_still_name_it_after_an_upgrade() {
+    for version in &VERSIONS[1..] {
+        let fabric = Earlier::of(version, &["machine-0"]);
+        for _ in 0..2 {
+            fabric.live.call("up scenario.toml --pace 200us --scale 2").exits(0);
+        }
+        let other = fabric.live.call("up scenario.toml --scale 2 --set switch.buffer=9MB");
+        other.exits(2).complains("a different fabric");
+    }
+}
+
+#[test]
+fn a_nic_takes_its_journals_only_copy_from_a_former_backup_on_another_machine() {
+    let fabric = Earlier::of("c35146c9", &["pair-0", "pair-1"]);
+    let (live, path) = (&fabric.live, |name: &str| fabric.live.test_dir.path(name));
+    // Host 2 is on the first machine, and host 0 on the second. As if host 0 had been a backup:
+    let mut listed: Value =
+        serde_json::from_slice(&fs::read(path("pair-0/fabric.json")).unwrap()).unwrap();
+    let backups: Vec<u32> = serde_json::from_value(listed["nodes"][2]["backups"].clone()).unwrap();
+    let former = [0, 1].into_iter().find(|it| !backups.contains(it)).unwrap();
+    listed["nodes"][2]["backups"][0] = former.into();
+    live.test_dir.write("pair-0/fabric.json", listed.to_string());
+    for (dir, id) in live.dirs.iter().flat_map(|dir| backups.iter().map(move |id| (dir, id))) {
+        _ = fs::remove_file(path(&format!("{dir}/nodes/{id}/backup-2")));
+    }
+    // The copy comes back only when the second machine's upgrade can no longer pass it on.
+    live.test_dir.call("live down --dir pair-1").exits(0);
+    fs::rename(path("pair-0/nodes/2/journal"), path(&format!("pair-1/nodes/{former}/backup-2")))
+        .unwrap();
+    let ups = [0, 1].map(|it| live.start_at_home(&format!("live up --dir pair-{it}")));
+    ups.into_iter().for_each(|up| _ = up.wait().exits(0));
+    assert_eq!(fabric.receive(2, 1), "1 unread");
+}
