@@ -353,6 +353,8 @@ def main(args):
     if len(args) < 3 or args[1] not in ("send", "recv") or not args[2].isdigit():
         print(__doc__, file=sys.stderr)
         return 2
+    if args[1] == "recv" and sys.stdout is None:
+        raise Refused("standard output is closed, so messages would be lost")
     client = client_at(args[0])
     number = int(args[2])
     status = 0

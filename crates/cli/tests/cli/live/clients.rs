@@ -158,3 +158,12 @@ fn whoever_listens_on_the_port_of_a_dead_nic_gets_no_token_and_no_payload_and_is
     _ = socket.read_to_end(&mut answer);
     assert!(answer.ends_with(b"error the token is missing or wrong\n"));
 }
+
+#[test]
+fn the_python_client_frees_no_message_if_it_has_no_standard_output() {
+    let live = Live::up(TWO_RACKS, "");
+    live.deliver((0, 2), 0..1);
+    let script = format!("exec python3 {EXAMPLES}/client.py machine-0:2 recv 1 >&-");
+    assert_eq!(live.output_of(Command::new("sh").args(["-c", &script])).0, 2);
+    live.expect_unread(2, 0..1);
+}

@@ -453,9 +453,10 @@ fn recv_gives_up_a_nic_whose_disk_hangs_although_it_has_no_room_for_a_greeting()
     let disks = SlowDisks::up();
     let live = &disks.0;
     live.deliver((1, 0), 0..1);
-    let (mut receiver, _) = live.ask(0, Request::Receive { after: Some(1) });
+    let (mut receiver, _) = live.ask(0, Request::Receive { after: None });
+    assert!(matches!(receiver.reply().unwrap(), Reply::Message(_)));
     let nic = Nic { patience: Duration::from_secs(2), ..live.nic(0) };
-    let mut impatient = wait_for("a welcome", || Client::connect(&nic).ok());
+    let mut impatient = Client::connect(&nic).unwrap();
     let nic = live.nic(0);
     let _others = Vec::from_iter((2..CLIENTS).map(|_| Client::connect(&nic).unwrap()));
     live.test_dir.write("hold", "nodes/0/journal");

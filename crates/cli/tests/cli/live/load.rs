@@ -582,7 +582,7 @@ fn a_replacement_delivers_nothing_again_that_its_rack_did_before_or_while_it_was
     // The replacement's record has the spines' copies of the earlier rows, at their earlier times.
     let table = live.test_dir.call("export machine-1/record deliveries").stdout;
     let is_early = |time: &&String| time.parse::<f64>().unwrap() < 3_000_000.0;
-    let copied = column(&table, "time_ns").iter().filter(is_early).count();
+    let copied = column(&table, "at_ns").iter().filter(is_early).count();
     assert!((1..=copied).contains(&earlier.len()), "{} rows, {copied} copies", earlier.len());
 }
 

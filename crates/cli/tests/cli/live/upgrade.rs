@@ -10,7 +10,7 @@ use serde_json::Value;
 use super::{Live, TOKEN};
 use crate::harness::{Ended, wait_for};
 
-const VERSIONS: [&str; 4] = ["9a084fb", "95afe40e", "578639dc", "c35146c9"];
+const VERSIONS: [&str; 5] = ["9a084fb", "95afe40e", "578639dc", "c35146c9", "265ee6e6"];
 
 /// An earlier version's fabric. Its addresses are fixed, so only one test at a time may have it.
 struct Earlier {
@@ -341,11 +341,12 @@ fn the_options_that_made_a_fabric_still_name_it_after_an_upgrade() {
 fn a_nic_takes_its_journals_only_copy_from_a_former_backup_on_another_machine() {
     let fabric = Earlier::of("c35146c9", &["pair-0", "pair-1"]);
     let (live, path) = (&fabric.live, |name: &str| fabric.live.test_dir.path(name));
-    // Host 2 is on the first machine, and host 0 on the second. As if host 0 had been a backup:
+    // Host 2 is on the first machine, and its leaf on the second. As if that leaf had been a backup:
     let mut listed: Value =
         serde_json::from_slice(&fs::read(path("pair-0/fabric.json")).unwrap()).unwrap();
     let backups: Vec<u32> = serde_json::from_value(listed["nodes"][2]["backups"].clone()).unwrap();
-    let former = [0, 1].into_iter().find(|it| !backups.contains(it)).unwrap();
+    let former = 5;
+    assert!(!backups.contains(&former));
     listed["nodes"][2]["backups"][0] = former.into();
     live.test_dir.write("pair-0/fabric.json", listed.to_string());
     for (dir, id) in live.dirs.iter().flat_map(|dir| backups.iter().map(move |id| (dir, id))) {
