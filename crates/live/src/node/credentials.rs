@@ -28,12 +28,12 @@ pub(super) struct Greeting {
 impl Key {
     /// For every call between the nodes of a fabric.
     pub fn of(plan: &Plan) -> Self {
-        Self::derive("fabric-bench live link 2", plan.id, plan)
+        Self::derive("fabric-bench live link 3", plan.id, plan)
     }
 
     /// Depends on the options instead of the id, so that a machine without the id can ask for it.
     pub fn for_founding(plan: &Plan) -> Self {
-        Self::derive("fabric-bench live founding 2", plan.fingerprint, plan)
+        Self::derive("fabric-bench live founding 3", plan.fingerprint, plan)
     }
 
     fn derive(context: &str, id: u128, plan: &Plan) -> Self {

@@ -66,9 +66,11 @@ fn decode(body: &[u8]) -> Option<PlanFile<'_>> {
         .then(|| postcard::from_bytes(body).ok())?
 }
 
-/// Returns the plan in the `body` of the file, if this `build` has made it.
+/// Returns the plan in the `body` of the file, if this `build` has made it. A build names only the model, so
+/// the folder's format must be the same too.
 pub(crate) fn plan_of_build<T: DeserializeOwned>(body: &[u8], build: &str) -> Option<T> {
-    postcard::from_bytes(decode(body).filter(|file| file.build == build)?.plan).ok()
+    let file = decode(body).filter(|file| file.tag == TAG && file.build == build)?;
+    postcard::from_bytes(file.plan).ok()
 }
 
 /// Returns what any build can read of the `body` of the file in `folder`.
