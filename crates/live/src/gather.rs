@@ -38,13 +38,7 @@ pub fn gather(folder: &Folder, plan: &Plan) -> Result<PathBuf> {
     let (mut tentative, mut has_other_machine) = (Tentative::default(), false);
     let skew = plan.timing.longest_rtt * 2;
     for node in plan.fabric.topology.nodes() {
-        // A node refuses the folder of another fabric, so that is as good as a lost disk.
-        let dir = folder.node(node);
-        let entries = match fabric_id_in(&dir) {
-            Some(id) if id != plan.id => None,
-            _ => EventLog::read(&dir).context("the record cannot be written")?,
-        };
-        let entries = entries.filter(|all| !all.iter().any(|it| it.is_foreign_to(plan.id)));
+        let entries = event_log_of(folder, plan, node)?;
         event_logs += usize::from(entries.is_some());
         let mut entries = entries.unwrap_or_default();
         end = entries.iter().map(Entry::at).fold(end, Time::max);
@@ -105,6 +99,17 @@ pub fn gather(folder: &Folder, plan: &Plan) -> Result<PathBuf> {
         )?;
         recorded.write(folder, dir)
     })
+}
+
+/// The entries on the disk of `node`, if that is here. A node refuses the folder of another fabric, so that is as
+/// good as a lost disk.
+fn event_log_of(folder: &Folder, plan: &Plan, node: NodeId) -> Result<Option<Vec<Entry>>> {
+    let dir = folder.node(node);
+    let entries = match fabric_id_in(&dir) {
+        Some(id) if id != plan.id => None,
+        _ => EventLog::read(&dir).context("the record cannot be written")?,
+    };
+    Ok(entries.filter(|all| !all.iter().any(|it| it.is_foreign_to(plan.id))))
 }
 
 /// Each time that a neighbour was gone, as `node` saw it.

@@ -230,7 +230,10 @@ impl<'a> NicAdapter<'a> {
             if !self.callers.is_empty() {
                 check.count_as_answered(std::mem::take(&mut self.callers));
             }
-            check.advance(plan, &mut self.endpoint, links.uptime);
+            // A host that was only cut off calls nobody when it returns.
+            for host in check.advance(plan, &mut self.endpoint, links.uptime) {
+                _ = self.folder.unmark_gone(host);
+            }
         }
         let is_gone = |id| self.gone_hosts.contains(&id);
         let answers = match &self.peer_check {

@@ -90,8 +90,15 @@ impl PeerCheck {
         self.queue.iter().chain(called).map(|peer| peer.id)
     }
 
-    /// Makes the calls that are due, and gives the endpoint the answers. It never blocks.
-    pub fn advance(&mut self, plan: &Plan, endpoint: &mut Endpoint, uptime: WallTime) {
+    /// Makes the calls that are due, and gives the endpoint the answers. It never blocks. Returns the
+    /// hosts that have answered.
+    pub fn advance(
+        &mut self,
+        plan: &Plan,
+        endpoint: &mut Endpoint,
+        uptime: WallTime,
+    ) -> Vec<NodeId> {
+        let mut answered = Vec::new();
         self.is_waiting = endpoint.is_asking_peers();
         let is_silent =
             |it: &&Call| it.greeting.is_some() && uptime >= it.dialled_at + self.silence;
@@ -113,6 +120,7 @@ impl PeerCheck {
                         self.try_later(call.peer, false, uptime);
                     }
                     endpoint.handle_peer_evidence(call.peer.id.0, evidence);
+                    answered.push(call.peer.id);
                 }
                 Ok(None) if uptime < call.dialled_at + self.silence => self.calls.push(call),
                 Ok(None)
@@ -125,6 +133,7 @@ impl PeerCheck {
                 Err(error) => self.try_later(call.peer, is_refusal(&error), uptime),
             }
         }
+        answered
     }
 
     fn dial_if_due(&mut self, plan: &Plan, mut peer: Peer, uptime: WallTime) {
