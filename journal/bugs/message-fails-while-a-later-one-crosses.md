@@ -10,7 +10,9 @@ After a query, progress does not renew a stream's time, and no other query is se
 
 ## Fix
 
-A stream that is owed an answer sends no later message, which its receiver might only drop. So it can always ask again.
+A stream that is owed an answer repeats its query while later messages cross. An answer that asks for the message again lets their progress count.
+
+The first try held later messages back until the answer had come. The bug's script passed, but an existing test of single steps relies on their going ahead, as a stream with a slow receipt does.
 
 ## Test
 
@@ -18,4 +20,4 @@ A stream that is owed an answer sends no later message, which its receiver might
 
 ## Cost
 
-Once a receipt is overdue, the stream's new messages wait for it, even if its window has room.
+The later message crosses twice, since its receiver drops it the first time.

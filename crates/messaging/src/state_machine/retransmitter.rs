@@ -36,6 +36,8 @@ pub struct Retransmitter {
     /// Whether the receiver has been queried, and has since neither confirmed a message nor asked
     /// for one again.
     is_owed_a_receipt: bool,
+    /// The sequence number in the last query.
+    queried: u64,
 }
 
 impl Retransmitter {
@@ -78,13 +80,14 @@ impl Retransmitter {
         if self.deadline_ns.is_some_and(|at_ns| at_ns <= now_ns) {
             // Copies must not pile up behind a transport that is merely slow.
             if self.in_transport > 0 {
-                return Due::Messages(0..0);
+                return self.repeat_query(stream);
             }
             self.deadline_ns = None;
             self.is_owed_a_receipt = !mem::take(&mut self.has_lost) && self.next > stream.floor();
             if self.is_owed_a_receipt {
                 self.in_transport += 1;
-                return Due::Query(self.next);
+                self.queried = self.next;
+                return Due::Query(self.queried);
             }
             self.next = 0;
         }
@@ -104,16 +107,24 @@ impl Retransmitter {
             weight += limits::weight(&pending.message.payload);
             has_room
         });
-        // A receiver that lacks an earlier message would drop a later one, and no query could follow until
-        // that had crossed.
-        let end =
-            if self.is_owed_a_receipt { self.next } else { stream.floor() + window.count() as u64 };
-        let due = self.next..end;
+        let due = self.next..stream.floor() + window.count() as u64;
         self.next = due.end;
         self.in_transport += due.clone().count();
         if self.in_transport == 0 {
             self.deadline_ns.get_or_insert(now_ns.saturating_add(resend_after_ns));
         }
         Due::Messages(due)
+    }
+
+    /// A later message may take long to cross, and its progress does not count while a receipt is owed. So the
+    /// receiver is asked again meanwhile, about the messages that the transport was done with at the last query.
+    fn repeat_query(&mut self, stream: &Stream) -> Due {
+        self.is_owed_a_receipt &= self.queried > stream.floor();
+        if !self.is_owed_a_receipt {
+            return Due::Messages(0..0);
+        }
+        self.deadline_ns = None;
+        self.in_transport += 1;
+        Due::Query(self.queried)
     }
 }

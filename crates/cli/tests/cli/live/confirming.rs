@@ -829,9 +829,12 @@ fn the_record_leaves_out_the_event_log_of_another_fabric_even_if_it_cannot_read_
 #[test]
 fn a_host_that_was_said_to_be_gone_and_was_only_paused_is_awaited_again_once_it_has_answered() {
     let live = Live::new(TWO_RACKS, 2);
-    live.up_on_machines(&addresses(2), &[("machine-0", 0), ("machine-1", 1)], "");
+    live.up_on_machines(
+        &addresses(2),
+        &[("machine-0", 0), ("machine-1", 1)],
+        "--place 1-3=0 --place 0,4-7=1",
+    );
     live.deliver((0, 2), 0..1);
-    // Host 0 and leaf 5 are on the second machine.
     let restart_with_leaf = || {
         [2, 5].into_iter().for_each(|id| live.kill(id));
         ["5 --dir machine-1", "2 --dir machine-0"]
