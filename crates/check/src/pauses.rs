@@ -1,6 +1,6 @@
 //! Promise 3: no port stays paused beyond the bound, and cycles are broken and reported.
 
-use fabric_records::{Error, Incident, PauseRow, Records, Summary, WatchdogRow};
+use fabric_records::{ESCAPE_PRIORITY, Error, Incident, PauseRow, Records, Summary, WatchdogRow};
 use itertools::Itertools;
 
 use crate::folder::Totals;
@@ -29,7 +29,8 @@ pub(crate) fn check(
     let (bound_ns, mut longest_ns) = (summary.pause.bound_ns.unwrap_or(0), 0);
     for ((node, port, priority), pauses) in &sound.chunk_by(|it| (it.node, it.port, it.priority)) {
         let times = pauses.map(|pause| (pause.from_ns, pause.until_ns));
-        for (from_ns, until_ns) in join(times, wiring.link((node, port))) {
+        let has_credits = summary.uses_cbfc && priority != ESCAPE_PRIORITY;
+        for (from_ns, until_ns) in join(times, wiring.link((node, port)), has_credits) {
             longest_ns = longest_ns.max(until_ns - from_ns);
             if until_ns - from_ns > bound_ns {
                 let pause = PauseRow { node, port, priority, from_ns, until_ns };
@@ -59,9 +60,13 @@ pub(crate) fn check(
 /// A busy port is often paused again at once, for packets that were still on the wire, and sends
 /// a frame in every gap. Once the wire is empty, or the port has had more such gaps than it ever
 /// sent packets, a pause that comes so soon has seen no progress.
+///
+/// A port that `has_credits` stops itself after the frame that spends the last, however small that is and however
+/// long it has waited. So any gap with time for a frame counts, as long as the port has sent that many packets.
 fn join(
     times: impl Iterator<Item = (u64, u64)>,
     link: Option<&Link>,
+    has_credits: bool,
 ) -> impl Iterator<Item = (u64, u64)> {
     let mut packets_left = link.map_or(0, |link| link.sent_packets);
     times.coalesce(
@@ -70,7 +75,8 @@ fn join(
             let is_short = link.is_some_and(|link| gap_ns < link.release_ns);
             let was_brief =
                 link.is_some_and(|link| earlier_until_ns - earlier_from_ns <= link.echo_ns);
-            if gap_ns == 0 || (is_short && !(was_brief && packets_left > 0)) {
+            let fits_a_frame = has_credits && link.is_some_and(|it| gap_ns >= it.smallest_frame_ns);
+            if gap_ns == 0 || (is_short && !((was_brief || fits_a_frame) && packets_left > 0)) {
                 return Ok((earlier_from_ns, until_ns.max(earlier_until_ns)));
             }
             packets_left -= u64::from(is_short);

@@ -29,6 +29,8 @@ pub(crate) struct Link {
     pub echo_ns: u64,
     /// The least time in which a packet sent after a pause may earn another.
     pub release_ns: u64,
+    /// The least time that any frame takes to leave.
+    pub smallest_frame_ns: u64,
     /// From this end, in the whole run.
     pub sent_packets: u64,
 }
@@ -73,6 +75,7 @@ impl Link {
             release_ns: least_picos_for(summary.full_frame_bytes)
                 .min(smallest_trip.saturating_mul(2))
                 / PICOS_PER_NANO,
+            smallest_frame_ns: least_picos_for(smallest_frame) / PICOS_PER_NANO,
             sent_packets: port.sent_packets,
         }
     }

@@ -8,17 +8,18 @@ use std::sync::atomic::Ordering;
 use std::time::UNIX_EPOCH;
 
 use fabric_model::units::{Duration, Time};
-use fabric_model::{Census, Experiment, ProgressCounters};
+use fabric_model::{Census, Experiment, Fabric, Outbox, ProgressCounters};
 use fabric_records::Summary;
 
 use crate::barrier::{BarrierState, EndReason, QuietPeriods, barrier_interval};
 use crate::batcher::RecordBatcher;
 use crate::control::RunControl;
-use crate::control::stop_rule::{StopRule, count_unsent};
+use crate::control::stop_rule::{StopRule, count_unsent, lists_unfinished_work};
 use crate::deadlock::{self, DeadlockTest, Work};
 use crate::error::Error;
 use crate::executor::Executor;
 use crate::horizon::Horizon;
+use crate::initial_state::Snapshot;
 use crate::partitioning::useful_threads;
 use crate::pause_bound_check::PauseBoundCheck;
 
@@ -64,7 +65,8 @@ impl Coordinator<'_> {
             let refused = is_overrun.then(|| bound_check.refusal()).flatten();
             let end = refused.or(barrier.advance(&report, now, quiet_periods));
             let progress = report.progress;
-            is_ending |= now == stop_time && progress.busy_hosts == 0;
+            is_ending |=
+                now == stop_time && has_load_ended(executor, &experiment.fabric, progress, now)?;
             let is_cut_short = now == stop_time && !is_ending;
             let end = end.or(is_cut_short.then_some(EndReason::Stopped(Summary::TIME_LIMIT)));
             let end = end.or_else(|| {
@@ -114,6 +116,24 @@ impl Coordinator<'_> {
             ..recorder.conclude(end, progress, now)
         })
     }
+}
+
+/// Returns whether no host has anything left to do `now`, but to hear out of band how a message has ended.
+fn has_load_ended(
+    executor: &mut dyn Executor,
+    fabric: &Fabric,
+    progress: ProgressCounters,
+    now: Time,
+) -> Result<bool, Error> {
+    if progress.busy_hosts == 0 || progress.waiting_hosts < progress.busy_hosts {
+        return Ok(progress.busy_hosts == 0);
+    }
+    let is_done = |snapshot: &Snapshot| {
+        let mut out = Outbox::default();
+        snapshot.decode().0.finish(fabric, now, &mut out);
+        !lists_unfinished_work(&out.records)
+    };
+    Ok(executor.save()?.iter().filter(|it| fabric.topology.is_host(it.node)).all(is_done))
 }
 
 /// Has the run's cycles of pauses tested, and writes their reports. Returns a new reason for the run's end if

@@ -46,7 +46,12 @@ pub(crate) struct Snapshot {
 impl InitialState {
     /// Returns the state of every node at time zero, in order of node id.
     pub fn of_all_nodes(experiment: &Experiment) -> Vec<Self> {
-        let builder = experiment.workload_builder();
+        Self::of_all_nodes_in(experiment, &experiment.fabric)
+    }
+
+    /// Does as [`Self::of_all_nodes`] for a copy of the run, which has the faults of this `fabric`.
+    pub fn of_all_nodes_in(experiment: &Experiment, fabric: &Fabric) -> Vec<Self> {
+        let builder = experiment.workload_builder_under(&fabric.faults);
         let nodes = experiment.fabric.topology.node_count();
         let state = |id| Self::Load(Box::new(builder.workload(NodeId(id))));
         // One host may have a large share of the load, so each node is a task of its own.

@@ -156,6 +156,9 @@ impl ModelRun<'_> {
             batcher.checkpointer = None;
             model.finish(&mut records);
             let is_stopped = now >= self.experiment.fabric.settings.stop_time();
+            let awaits_only_news = is_stopped
+                && progress.waiting_hosts == progress.busy_hosts
+                && !crate::control::stop_rule::lists_unfinished_work(&records);
             if is_stopped {
                 count_unsent(&mut records, &self.experiment.fabric.loads);
             }
@@ -166,6 +169,7 @@ impl ModelRun<'_> {
             recorder.write_cycles(&deadlock::leave_untested(cycles))?;
             let end = match progress.busy_hosts {
                 0 => EndReason::Drained,
+                _ if awaits_only_news => EndReason::Drained,
                 _ if is_stopped => EndReason::Stopped(Summary::TIME_LIMIT),
                 _ if progress.buffered > Bytes::ZERO => EndReason::Deadlock,
                 _ => EndReason::Stalled,

@@ -14,7 +14,7 @@ use fabric_records::Incident;
 
 use crate::barrier::{EPOCH, barrier_interval};
 use crate::control::RunControl;
-use crate::deadlock::{CycleFinder, DeadlockTest, Work};
+use crate::deadlock::{CycleFinder, DeadlockTest, Origin, Work};
 use crate::error::Error;
 use crate::horizon::Horizon;
 use crate::initial_state::{InitialState, MigratingNode};
@@ -212,11 +212,14 @@ impl<'a> OpenWindow<'a> {
         self.nodes.nodes.into_iter().for_each(|node| finish(node, fabric, now, &mut out));
         out.records.iter().for_each(|record| self.cycles.observe(record, fabric));
         on_records(out.records);
-        let cycles = self.cycles.finish(fabric).cycles;
-        cores.limit_to(if cycles.is_empty() { 1 } else { crate::useful_threads(&fabric.topology) });
+        let interventions = self.cycles.finish(fabric);
+        let has_no_cycle = interventions.cycles.is_empty();
+        cores.limit_to(if has_no_cycle { 1 } else { crate::useful_threads(&fabric.topology) });
         let test =
             DeadlockTest { experiment, control, threads: cores.cores(), work, progress: 1.0 };
-        let reports = test.judge_cycles(|| take_over(fabric, start).0.into_states(), &cycles)?;
+        let states = |fabric: &Fabric| take_over(fabric, start).0.into_states();
+        let reports =
+            test.judge_cycles(Origin { at: start.now, states: &states }, &interventions)?;
         let count = |incident| reports.iter().filter(|(it, _)| *it == incident).count() as u64;
         Ok(WindowEnd {
             state,

@@ -330,7 +330,15 @@ impl MessageSummary {
         let is_short = |message: &MessageRow| {
             let sending_ns =
                 run_index.links_of(message.src).map(|link| link.time_for(message.bytes)).min();
-            sending_ns.is_some_and(|ns| 2.0 * ns as f64 / efficiency <= message.ideal_ns as f64)
+            let pcie_ns = |host| {
+                let rate =
+                    run_index.fabric?.topology.pcie_limit(fabric_model::ids::NodeId(host))?;
+                Some(message.bytes as f64 * 8e9 / rate.as_bps())
+            };
+            let in_hosts = [message.src, message.dst].into_iter().filter_map(pcie_ns);
+            sending_ns.is_some_and(|ns| {
+                2.0 * in_hosts.fold(ns as f64 / efficiency, f64::max) <= message.ideal_ns as f64
+            })
         };
         let new = || Self { slowest: BTreeMap::new(), is_any_reused: false, are_all_short: true };
         let offer = |all: &mut Self, kind, message: &MessageRow| {

@@ -81,13 +81,22 @@ impl Fabric {
 
     /// Returns what [`Self::headrooms`] would be if `switch.headroom` were this `rule`.
     pub fn headrooms_under(&self, rule: Headroom, switch: NodeId) -> Vec<Bytes> {
-        let ports = self.topology.port_ids(switch);
-        let links = Vec::from_iter(ports.map(|port| self.topology.incoming(switch, port)));
-        let settings = self.settings_like(switch);
+        self.headrooms_with(rule, switch, &self.settings_like(switch))
+    }
+
+    /// Does as [`Self::headrooms_under`] for any `node`, as if it had these `settings`.
+    pub(crate) fn headrooms_with(
+        &self,
+        rule: Headroom,
+        node: NodeId,
+        settings: &crate::settings::Settings,
+    ) -> Vec<Bytes> {
+        let ports = self.topology.port_ids(node);
+        let links = Vec::from_iter(ports.map(|port| self.topology.incoming(node, port)));
         links
             .chunk_by(|a, b| a == b)
             .flat_map(|ports| {
-                let headroom = rule.on(ports[0], &settings, self.largest_frame());
+                let headroom = rule.on(ports[0], settings, self.largest_frame());
                 std::iter::repeat_n(headroom, ports.len())
             })
             .collect()

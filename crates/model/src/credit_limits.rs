@@ -2,7 +2,7 @@
 
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId};
-use crate::settings::{CbfcSettings, Headroom};
+use crate::settings::{CbfcSettings, Headroom, PfcSettings};
 use crate::units::Bytes;
 
 /// Automatic credits take this share of the buffer that is left after every port has enough for its round trip.
@@ -34,7 +34,7 @@ impl Fabric {
 
     /// Returns the memory that each port of `node` can promise to each lossless priority.
     fn memory_for_credits(&self, node: NodeId) -> Vec<Bytes> {
-        let round_trips = self.headrooms_under(Headroom::Auto, node);
+        let round_trips = self.memory_for_round_trips(node);
         if self.topology.is_host(node) {
             return round_trips
                 .into_iter()
@@ -57,6 +57,17 @@ impl Fabric {
         ports().map(of_port).collect()
     }
 
+    /// Returns the memory that keeps the link of each port of `node` busy. That is about PFC's headroom, with the
+    /// default reaction to a pause standing for the wait for an update. A NIC has no cells.
+    fn memory_for_round_trips(&self, node: NodeId) -> Vec<Bytes> {
+        let mut settings = self.settings_like(node).into_owned();
+        settings.pfc = PfcSettings::default();
+        if self.topology.is_host(node) {
+            settings.switch.cell = Bytes(1);
+        }
+        self.headrooms_with(Headroom::Auto, node, &settings)
+    }
+
     /// Returns the most memory of `node` that a frame can take for each credit that it costs.
     fn memory_per_credit(&self, node: NodeId) -> f64 {
         let is_host = self.topology.is_host(node);
@@ -64,9 +75,15 @@ impl Fabric {
         let per_credit = |frame: u64| {
             frame.next_multiple_of(cell) as f64 / self.settings.cbfc.cost(Bytes(frame)) as f64
         };
-        // Of the frames that take equally many cells, the smallest costs least.
-        let next = |frame: &u64| Some(frame.next_multiple_of(cell) + 1);
+        // Of the frames that take equally many cells, the smallest costs least. So only those count, and of those
+        // that cost the same, only the largest.
+        let (cbfc, largest) = (&self.settings.cbfc, self.largest_frame().0);
+        let last_at_its_cost = |frame: u64| {
+            let most = cbfc.largest_frame_for(cbfc.cost(Bytes(frame))).0.min(largest);
+            frame.max((most.next_multiple_of(cell) + 1).saturating_sub(cell))
+        };
+        let next = |frame: &u64| Some(last_at_its_cost(frame.next_multiple_of(cell) + 1));
         let frames = std::iter::successors(Some(self.settings.packet.smallest_frame().0), next);
-        frames.take_while(|&it| it <= self.largest_frame().0).map(per_credit).fold(1.0, f64::max)
+        frames.take_while(|&it| it <= largest).map(per_credit).fold(1.0, f64::max)
     }
 }

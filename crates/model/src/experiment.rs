@@ -125,6 +125,7 @@ impl Experiment {
             ecn,
             mixed_switches: None,
             nics_can_restart: false,
+            takes_general_paths: false,
             tap: None,
             data_header,
             ack_frame,
@@ -142,7 +143,15 @@ impl Experiment {
 
     /// Returns what builds the workloads of single nodes, so that they can be built in parallel.
     pub fn workload_builder(&self) -> WorkloadBuilder<'_> {
-        let Fabric { topology, seed, loads, faults, .. } = &self.fabric;
+        self.workload_builder_under(&self.fabric.faults)
+    }
+
+    /// Does as [`Self::workload_builder`] for a run that has these `faults` in place of its own.
+    pub fn workload_builder_under<'a>(
+        &'a self,
+        faults: &'a [crate::fault::Fault],
+    ) -> WorkloadBuilder<'a> {
+        let Fabric { topology, seed, loads, .. } = &self.fabric;
         WorkloadBuilder::new(topology, *seed, loads, faults, &self.flows, &self.steps)
     }
 

@@ -1,5 +1,6 @@
 //! The read-only configuration of a run, which every node is given with each call.
 
+mod capacity;
 mod host_rates;
 mod in_force;
 mod mixed_switches;
@@ -67,6 +68,9 @@ pub struct Fabric {
     /// so, every data packet says where its QP's unfinished messages begin, and a packet of the
     /// workload also says when its message was posted. Frames do not grow.
     pub nics_can_restart: bool,
+    /// Whether every node is built at once, wakes its ports in order of time, and takes each event by the general
+    /// path. That is several times slower and must change no result. No scenario can set this, and only tests do.
+    pub takes_general_paths: bool,
     /// The port whose link is being captured, if any. The nodes at both ends of that link record
     /// every frame that they receive on it.
     pub tap: Option<(NodeId, PortId)>,
@@ -116,6 +120,42 @@ impl Fabric {
         self.has_bit_errors =
             faults.iter().any(|it| matches!(it.kind, FaultKind::BitErrors { .. }));
         self.faults = faults;
+    }
+
+    /// Puts off for ever the faults that begin at `time` or later. They stay in the list, because a node's parts and
+    /// random streams depend on which faults it is to have. So the run is the same until `time`, except for a
+    /// computation that would have reached into such a fault.
+    pub fn put_off_faults_from(&mut self, time: Time) {
+        for fault in self.faults.iter_mut().filter(|it| it.from >= time) {
+            (fault.from, fault.until) = (Time::NEVER, Time::NEVER);
+        }
+    }
+
+    /// Says which parameter of the scheme is out of its range on this fabric, so that senders collapse even on an
+    /// empty path. The scheme has this `label`.
+    pub fn parameter_out_of_range(&self, label: &str) -> Option<String> {
+        let AnyScheme::DocaRtt(law) = &self.scheme else { return None };
+        let on_links = self.base_rtt.min(self.longest_round_trip());
+        // A probe follows a data packet, and so waits while a slow receiver takes that in.
+        let in_host = self.least_receive_rate_of_all().map_or(Duration::ZERO, |rate| {
+            self.settings.packet.time_on_link(self.full_frame(), rate.byte_time())
+        });
+        let rtt = on_links + in_host;
+        let keys = law.keys_too_low_for(rtt, on_links);
+        let listed = |words: &dyn Fn(&(&str, Duration)) -> String| {
+            Vec::from_iter(keys.iter().map(words)).join(" and ")
+        };
+        let place = if in_host > on_links { " to a slow receiver" } else { "" };
+        (!keys.is_empty()).then(|| {
+            format!(
+                "{} {} too low, so senders on the slowest path fall to their lowest rate. An unloaded round \
+                 trip{place} takes up to {}, so raise {}",
+                listed(&|(key, value)| format!("`{key}` ({value})")),
+                if keys.len() > 1 { "are" } else { "is" },
+                Duration::from_micros(rtt.as_nanos().div_ceil(1000)),
+                listed(&|(key, _)| format!("`scheme.{label}.{key}`")),
+            )
+        })
     }
 
     /// Returns the hardware that the scheme and the settings need, and what of that the switch
@@ -290,8 +330,8 @@ impl Fabric {
     }
 
     /// Returns how long the fabric must stand still before it counts as deadlocked. In this time
-    /// every frame in flight arrives, every XOFF is reconsidered and refreshed, and the watchdog
-    /// acts. So if packets are queued and none has moved for this long, none ever will.
+    /// every frame in flight arrives, every XOFF is reconsidered and refreshed, all credits that are
+    /// free or lost come back, and the watchdog acts. So if packets are queued and none has moved for this long, none ever will.
     pub fn time_to_settle(&self) -> Duration {
         let Settings { pfc, nic, watchdog, .. } = &self.settings;
         let rescue = if watchdog.is_on() {
@@ -300,7 +340,12 @@ impl Fabric {
             Duration::ZERO
         };
         let exchange = |link: SlowestLink<'_>| {
-            link.longest_crossing() * 4 + link.pause_hold_time().unwrap_or_default()
+            let for_credits = self.settings.uses_cbfc().then(|| {
+                self.period_of_reports() + self.spacing_of_updates(link.incoming.cable.rate)
+            });
+            link.longest_crossing() * 4
+                + link.pause_hold_time().unwrap_or_default()
+                + for_credits.unwrap_or_default()
         };
         self.slowest_links().map(exchange).max().unwrap_or_default()
             + pfc.reaction

@@ -1,6 +1,9 @@
 //! Fault injection. A [`Fault`] describes a failure for the whole fabric, and each node turns the
 //! list of faults into the [`FaultEvent`]s that affect it.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +22,7 @@ pub const MIN_HOST_RATE: Rate = Rate::from_gbps(0.001);
 /// A failure that lasts for an interval of simulated time. Faults may overlap.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Fault {
-    /// When the fault begins.
+    /// When the fault begins. That is [`Time::NEVER`] if it has been [put off](crate::Fabric::put_off_faults_from).
     pub from: Time,
     /// When the fault ends, or [`Time::NEVER`] if it is permanent.
     pub until: Time,
@@ -202,6 +205,29 @@ impl FaultKind {
     }
 }
 
+/// Returns time zero and each time at which one of these `faults` begins or ends, in order. With each is the least
+/// figure among the faults that are then in force. No figure may be negative.
+pub(crate) fn least_in_force(mut faults: Vec<(&Fault, f64)>) -> Vec<(Time, Option<f64>)> {
+    let mut times = Vec::from_iter(faults.iter().flat_map(|(it, _)| [it.from, it.until]));
+    times.push(Time::ZERO);
+    times.sort_unstable();
+    times.dedup();
+    times.retain(|&time| time != Time::NEVER);
+    faults.sort_by_key(|(it, _)| Reverse(it.from));
+    // Numbers that are not negative have the order of their bits.
+    let mut begun = BinaryHeap::new();
+    let least_at = |time| {
+        while let Some((fault, figure)) = faults.pop_if(|(it, _)| it.from <= time) {
+            begun.push(Reverse((figure.to_bits(), fault.until)));
+        }
+        while begun.peek().is_some_and(|&Reverse((_, until))| until <= time) {
+            begun.pop();
+        }
+        (time, begun.peek().map(|&Reverse((bits, _))| f64::from_bits(bits)))
+    };
+    times.into_iter().map(least_at).collect()
+}
+
 /// Both ends of each of some links.
 pub type Ports = FxHashSet<(NodeId, PortId)>;
 
@@ -235,7 +261,7 @@ pub(crate) fn changes(
     topology: &Topology,
 ) -> TimerQueue<FaultEvent> {
     let mut changes = TimerQueue::default();
-    for fault in faults {
+    for fault in faults.iter().filter(|it| it.from != Time::NEVER) {
         let mut add = |begin, end: Option<FaultEvent>| {
             changes.add(fault.from, begin);
             if let Some(end) = end.filter(|_| fault.until != Time::NEVER) {

@@ -116,15 +116,49 @@ impl<'a> Latency<'a> {
     }
 
     /// The same for a message from `src` to `dst`, on whichever of their shortest `paths` are the
-    /// quickest for it and for its last ACK.
+    /// quickest for it and for its last ACK. This counts the PCIe of both hosts too.
     pub fn ideal_time_between(
         self,
         paths: &Paths,
         (src, dst): (NodeId, NodeId),
         message: Bytes,
     ) -> Duration {
-        if let Some(time) = self.ideal_time_over_ports(paths, (src, dst), message) {
-            return time;
+        let [mut there, back] = self.ideal_times_on_links(paths, (src, dst), message);
+        let limits = [src, dst].map(|host| paths.topology().pcie_limit(host));
+        if limits == [None; 2] {
+            return there + back;
+        }
+        let sizes = &self.settings.packet;
+        let full_packets = message.0.saturating_sub(1) / sizes.payload.0;
+        let last = message - sizes.payload * full_packets;
+        let trip = |payload| self.ideal_times_on_links(paths, (src, dst), payload)[0];
+        let time =
+            |payload, rate: Rate| sizes.time_on_link(payload + sizes.header, rate.byte_time());
+        if let Some(rate) = limits[0] {
+            // The NIC fetches one packet ahead, so the first two may leave at once.
+            let fetched = |packets: u64| time(sizes.payload, rate) * packets.saturating_sub(1);
+            there = there.max(fetched(full_packets) + trip(last));
+        }
+        if let Some(rate) = limits[1] {
+            // The receiver takes each packet in after it has arrived. A short last one may arrive first.
+            let may_overtake =
+                self.settings.max_paths_at_once() > 1.0 || self.settings.nic.sprays_over_ports();
+            let first = if may_overtake { last } else { message.min(sizes.payload) };
+            let all = time(sizes.payload, rate) * full_packets + time(last, rate);
+            there = (there + time(last, rate)).max(trip(first) + all);
+        }
+        there + back
+    }
+
+    /// The time until all of a message has arrived if only the links limit it, and the time of its last ACK.
+    fn ideal_times_on_links(
+        self,
+        paths: &Paths,
+        (src, dst): (NodeId, NodeId),
+        message: Bytes,
+    ) -> [Duration; 2] {
+        if let Some(times) = self.ideal_times_over_ports(paths, (src, dst), message) {
+            return times;
         }
         let contenders = paths.contenders(src, dst);
         let max_width = self.settings.max_paths_at_once();
@@ -140,7 +174,7 @@ impl<'a> Latency<'a> {
             arrivals.map(|[full, last]| full.max(last)).min()
         };
         let back = contenders.iter().map(|path| self.ack_time(path));
-        there.unwrap_or_default() + back.min().unwrap_or_default()
+        [there, back.min()].map(Option::unwrap_or_default)
     }
 
     /// The time from when a packet has come along `path` until its ACK is back.

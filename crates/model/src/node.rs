@@ -13,7 +13,7 @@ pub use host_loop::ComingRun;
 use crate::context::{Context, Outbox};
 use crate::device::{Device, ProgressCounters};
 use crate::fabric::Fabric;
-use crate::fault::{self, FaultEvent};
+use crate::fault::FaultEvent;
 use crate::host::Host;
 use crate::ids::{MessageId, NodeId};
 use crate::ingress_filter::IngressFilter;
@@ -195,17 +195,6 @@ impl Node {
     /// advanced beyond `at`.
     pub fn schedule(&mut self, at: Time, change: FaultEvent) {
         self.edit_faults(|changes| changes.add(at, change));
-    }
-
-    /// Replaces the fault events that are still to come with those that the faults of `fabric` cause
-    /// from `now` on. The node must have advanced to `now`.
-    pub fn replace_faults(&mut self, fabric: &Fabric, now: Time) {
-        let mut remaining = fault::changes(&fabric.faults, self.id, &fabric.topology);
-        while remaining.next_time() < now {
-            remaining.take_due(now);
-        }
-        self.build(fabric);
-        self.edit_faults(|changes| *changes = remaining);
     }
 
     fn edit_faults(&mut self, edit: impl FnOnce(&mut TimerQueue<FaultEvent>)) {

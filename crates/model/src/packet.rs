@@ -140,6 +140,8 @@ pub(crate) struct PacketExt {
     pub probe: Option<QpProbe>,
     /// Present on a trimmed packet, and on the NACK that answers it.
     pub trim: Option<TrimInfo>,
+    /// How long a slow receiver took for this packet, if the scheme needs that. Its ACK echoes it.
+    pub host_time: Duration,
 }
 
 /// Marks a packet that no traffic can hold up or crowd out, like those of InfiniBand's management
@@ -410,8 +412,10 @@ impl Packet {
     /// Returns the extension that an ordinary reply to this packet has: none, unless it is urgent.
     #[inline(always)]
     pub(crate) fn ext_of_reply(&self) -> Option<Box<PacketExt>> {
-        let urgent = self.ext.as_ref()?.urgent.clone();
-        urgent.is_some().then(|| Box::new(PacketExt { urgent, ..PacketExt::default() }))
+        let &PacketExt { ref urgent, host_time, .. } = self.ext.as_deref()?;
+        (urgent.is_some() || host_time > Duration::ZERO).then(|| {
+            Box::new(PacketExt { urgent: urgent.clone(), host_time, ..PacketExt::default() })
+        })
     }
 
     /// Returns what is known of the trim, if this packet was trimmed or is the NACK of one that was.

@@ -47,6 +47,8 @@ pub enum Limit {
         rate: Rate,
         /// The host, if the bottleneck is a slow receiver and not a link.
         slow_receiver: Option<NodeName>,
+        /// Whether it is the link's credits under CBFC that hold it to that rate.
+        is_by_credits: bool,
         /// For how long repeated short freezes and pause storms can stop a node without the
         /// watchdog cutting it off.
         stalled: Duration,
@@ -78,7 +80,8 @@ impl SafeBound {
 
         let stalled = rounded_up(recurring_stalls(fabric));
         let mut is_receiver_named = false;
-        for Bottleneck { ports, rate, efficiency, slow_receiver } in bottlenecks(fabric, senders) {
+        for bottleneck in bottlenecks(fabric, senders) {
+            let Bottleneck { ports, rate, efficiency, slow_receiver, is_by_credits } = bottleneck;
             let frame =
                 fabric.settings.packet.time_on_link(fabric.largest_frame(), rate.byte_time());
             let round = frame.scaled((ports * FRAMES_PER_RELEASE) as f64 / efficiency);
@@ -87,7 +90,8 @@ impl SafeBound {
             // than the requested bound is the likelier reason, even if it needs less than a link.
             if bound > safe.bound && (slow_receiver.is_some() || !is_receiver_named) {
                 let name = slow_receiver.map(|host| fabric.topology.name(host));
-                safe.limit = Limit::FanIn { ports, rate, slow_receiver: name, stalled };
+                safe.limit =
+                    Limit::FanIn { ports, rate, slow_receiver: name, is_by_credits, stalled };
                 is_receiver_named = slow_receiver.is_some() && bound > fabric.promised_bound;
             }
             safe.bound = safe.bound.max(bound);
@@ -107,7 +111,7 @@ impl fmt::Display for Limit {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
             Self::RoundTrip(time) => write!(f, "a pause takes {time} to act on the slowest link"),
-            Self::FanIn { ports, rate, slow_receiver, stalled } => {
+            Self::FanIn { ports, rate, slow_receiver, is_by_credits, stalled } => {
                 let plural = if ports == 1 { "" } else { "s" };
                 write!(
                     f,
@@ -116,6 +120,10 @@ impl fmt::Display for Limit {
                 )?;
                 match slow_receiver {
                     Some(host) => write!(f, ", and {host} takes frames in at only {rate}")?,
+                    None if is_by_credits => write!(
+                        f,
+                        ", and may all wait for one link whose `cbfc.credits` are sure to carry only {rate}"
+                    )?,
                     None => write!(f, ", and may all wait for one link of {rate}")?,
                 }
                 if stalled > Duration::ZERO {
@@ -137,6 +145,13 @@ struct Bottleneck {
     /// The fraction of `rate` that can be used by traffic that is sent on link credits.
     efficiency: f64,
     slow_receiver: Option<NodeId>,
+    is_by_credits: bool,
+}
+
+impl Bottleneck {
+    fn new(ports: u64, rate: Rate) -> Self {
+        Self { ports, rate, efficiency: 1.0, slow_receiver: None, is_by_credits: false }
+    }
 }
 
 /// The slow receivers, and then the links.
@@ -173,7 +188,7 @@ fn bottlenecks(fabric: &Fabric, senders: SenderCounts) -> Vec<Bottleneck> {
     }
     for (host, ports) in slow_ports {
         let rate = fabric.least_receive_rate(host).expect("it is a slow receiver");
-        bottlenecks.push(Bottleneck { ports, rate, efficiency: 1.0, slow_receiver: Some(host) });
+        bottlenecks.push(Bottleneck { slow_receiver: Some(host), ..Bottleneck::new(ports, rate) });
     }
 
     // Any port may come to wait for any link, since a paused link holds up all that shares it.
@@ -182,8 +197,12 @@ fn bottlenecks(fabric: &Fabric, senders: SenderCounts) -> Vec<Bottleneck> {
         // Only one link credit at a time is in flight between switches, so their link is idle for
         // half of the time.
         let efficiency = if link.incoming.from_host { 1.0 } else { 0.5 };
-        let rate = link.outgoing_rate();
-        bottlenecks.push(Bottleneck { ports, rate, efficiency, slow_receiver: None });
+        bottlenecks.push(Bottleneck { efficiency, ..Bottleneck::new(ports, link.outgoing_rate()) });
+    }
+    // A node that keeps nothing pauses nobody, so the watchdog cannot make up for its lack of credits.
+    for (_, rate) in fabric.least_rates_by_credits().filter(|(it, _)| !it.incoming.from_host) {
+        let rate = rounded_down(rate);
+        bottlenecks.push(Bottleneck { is_by_credits: true, ..Bottleneck::new(ports, rate) });
     }
     bottlenecks
 }
@@ -287,4 +306,11 @@ fn rounded_up(time: Duration) -> Duration {
     let picos = time.as_picos();
     let step = 10u64.pow(picos.checked_ilog10().unwrap_or(0).saturating_sub(1));
     Duration::from_picos(picos.div_ceil(step).saturating_mul(step))
+}
+
+/// Rounds down to two significant digits, so that the rate is easy to read.
+fn rounded_down(rate: Rate) -> Rate {
+    let bps = (rate.as_bps() as u64).max(1);
+    let step = 10u64.pow(bps.ilog10().saturating_sub(1));
+    Rate::from_bps((bps / step * step) as f64)
 }

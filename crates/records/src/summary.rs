@@ -132,6 +132,10 @@ pub struct Summary {
     /// this was recorded.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub smallest_frame_bytes: u64,
+    /// Whether links have credits (CBFC) in place of PFC, so that one frame of any size may lie between two
+    /// pauses. It is false in runs that were made before this was recorded.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub uses_cbfc: bool,
     /// How long a port takes to obey a pause frame.
     pub pause_reaction_ns: u64,
     /// The latency of a switch's pipeline. Like the next two, it is rounded up.

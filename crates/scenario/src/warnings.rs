@@ -8,7 +8,6 @@ use std::ops::Range;
 
 use fabric_model::ecn::PortEcn;
 use fabric_model::ids::NodeId;
-use fabric_model::schemes::AnyScheme;
 use fabric_model::settings::{Recovery, TimeoutAction};
 use fabric_model::topology::{Tier, Topology};
 use fabric_model::units::{Bytes, Rate};
@@ -48,7 +47,7 @@ pub(crate) fn of(fabric: &Fabric, tags: &[String], label: &str, written: &TomlNo
     warnings.extend(rounded_oversubscription(fabric, written));
     warnings.extend(stretched_bound(fabric));
     warnings.extend(min_rate_at_line_rate(fabric, label));
-    warnings.extend(path_beyond_max_rtt(fabric, label));
+    warnings.extend(parameter_out_of_range(fabric, label));
     warnings.extend(never_enabled(label, written));
     warnings.extend(limit_that_omits_jobs(fabric, written));
     warnings.extend(lossy_by_default(fabric, tags, written));
@@ -564,16 +563,7 @@ fn never_enabled(label: &str, written: &TomlNode) -> Vec<Warning> {
     TABLES.into_iter().filter_map(warning).collect()
 }
 
-/// `doca-rtt` takes so long a round trip for congestion, even on an empty path.
-fn path_beyond_max_rtt(fabric: &Fabric, label: &str) -> Option<Warning> {
-    let AnyScheme::DocaRtt(law) = &fabric.scheme else { return None };
-    let rtt = fabric.base_rtt.min(fabric.longest_round_trip());
-    (rtt >= law.max_rtt).then(|| Warning {
-        keys: &["scheme.max_rtt"],
-        text: format!(
-            "under {label}, `max_rtt` is {}, but an unloaded round trip takes up to {rtt}, so senders on \
-             such a path fall to their lowest rate; raise `scheme.{label}.max_rtt` and `initial_min_rtt`",
-            law.max_rtt
-        ),
-    })
+fn parameter_out_of_range(fabric: &Fabric, label: &str) -> Option<Warning> {
+    let text = format!("under {label}, {}", fabric.parameter_out_of_range(label)?);
+    Some(Warning { keys: &["scheme.max_rtt", "scheme.initial_min_rtt"], text })
 }

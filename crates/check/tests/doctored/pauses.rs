@@ -32,6 +32,18 @@ fn a_release_shorter_than_a_frame_is_no_release() {
 }
 
 #[test]
+fn under_cbfc_a_release_need_only_let_a_small_frame_leave_and_one_must_have_been_sent() {
+    for (gap_ns, packets, priority, is_release) in
+        [(7, 1, 3, true), (5, 1, 3, false), (7, 0, 3, false), (7, 1, 8, false)]
+    {
+        let mut records = sending(packets, &[(0, BOUND_NS), (BOUND_NS + gap_ns, 2 * BOUND_NS)]);
+        records.summary.uses_cbfc = true;
+        records.pauses.iter_mut().for_each(|pause| pause.priority = priority);
+        assert_eq!(records.keeps(3), is_release, "{gap_ns} ns, {packets} packets, {priority}");
+    }
+}
+
+#[test]
 fn on_a_short_cable_a_release_need_only_let_a_small_packet_cross() {
     for (gap_ns, is_release) in [(5, false), (30, true)] {
         let mut records = split_by(gap_ns);

@@ -251,3 +251,20 @@ fn random_odd_devices_give_one_result_in_every_placement_and_across_checkpoints(
         assert_survives_interruptions(&test_dir, &scenario, scheme);
     });
 }
+
+#[test]
+fn the_verdict_names_a_parameter_that_makes_a_scheme_collapse_at_a_slow_receiver() {
+    for slow in [
+        "nic.slow_receivers = [{ hosts = '0', rate = '200Mbps' }]",
+        "faults = [{ kind = 'slow_receiver', a = 0, at = '0s', rate = '200Mbps' }]",
+    ] {
+        let test_dir = TestDir::with_scenario(&format!(
+            "schemes = ['doca-rtt']\ntopology = {{ kind = 'star', hosts = 2 }}\n{slow}
+             reads = [{{ servers = '1', clients = '0', bytes = '10kB' }}]"
+        ));
+        test_dir
+            .call("run scenario.toml")
+            .exits(0)
+            .prints("Under doca-rtt, `max_rtt` (150us) is too low");
+    }
+}

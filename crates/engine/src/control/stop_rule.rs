@@ -35,3 +35,15 @@ pub(crate) fn count_unsent(records: &mut Vec<Record>, loads: &[Load]) {
         event: Event::Unlisted { tag, messages },
     }));
 }
+
+/// Returns whether the last `records` of some hosts have a message or an operation that has not ended.
+pub(crate) fn lists_unfinished_work(records: &[Record]) -> bool {
+    records.iter().any(|record| {
+        matches!(
+            record.event,
+            Event::Ended { ending: Ending::Unfinished(_), .. }
+                | Event::Unlisted { .. }
+                | Event::OperationEnded(_)
+        )
+    })
+}

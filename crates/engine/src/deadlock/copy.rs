@@ -3,6 +3,8 @@
 //! The copy's watchdog is passive. It still gives up on a peer that has hung, because a fabric that
 //! stands still behind a pause storm is not deadlocked. Faults that have begun end when they are due.
 
+use std::ops::Range;
+
 use fabric_model::Fabric;
 use fabric_model::fault::{Fault, FaultKind};
 use fabric_model::settings::WatchdogAction;
@@ -19,13 +21,14 @@ use crate::threads::{ThreadBudget, with_executor};
 /// Copying one port takes about as long as this many link transmissions.
 const WORK_TO_COPY_A_PORT: u64 = 64;
 
-/// Whether a copy gets the faults that begin after its start.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum LaterFaults {
-    /// The copy tests one cycle. A later fault could flush a locked queue or lock another.
-    Omitted,
-    /// The copy stands for the whole run.
-    Injected,
+/// The part of a run's time that a copy stands for.
+#[derive(Clone, Copy)]
+struct Course {
+    start: Time,
+    /// When the run has been stopped, or has had a fault that the copy lacks.
+    end: Time,
+    /// Whether the copy has faults that begin after its start.
+    has_new_faults: bool,
 }
 
 /// What became of a copy.
@@ -40,7 +43,6 @@ pub(super) enum Outcome {
 
 /// The means to continue copies of one run.
 pub(super) struct Copier<'a> {
-    pub fabric: &'a Fabric,
     pub threads: usize,
     /// Is called at every barrier, and ends the copy if it fails.
     pub on_barrier: &'a dyn Fn() -> Result<(), Error>,
@@ -49,35 +51,60 @@ pub(super) struct Copier<'a> {
 }
 
 impl Copier<'_> {
-    /// Continues the nodes whose `snapshots` were taken at `start`, until the outcome is known or the
-    /// work of all copies exceeds `max_work`.
+    /// Continues the nodes whose `snapshots` were taken at the start of this `span`, until the outcome is known or
+    /// the work of all copies exceeds `max_work`. Their `fabric` has no fault that begins later.
     pub fn continue_from(
         &mut self,
         snapshots: Vec<Snapshot>,
-        start: Time,
+        fabric: &Fabric,
+        span: Range<Time>,
         max_work: Work,
     ) -> Result<Outcome, Error> {
-        let mut fabric = self.fabric.clone();
-        fabric.settings.watchdog.is_passive = true;
-        fabric.faults.retain(|fault| fault.from < start);
-        let (states, transmissions) = self.restore(snapshots, &fabric, start);
-        let budget = ThreadBudget { threads: self.threads, ..ThreadBudget::default() };
-        with_executor(&fabric, budget, states, |executor| {
-            self.coordinate(executor, &fabric, start, LaterFaults::Omitted, transmissions, max_work)
-        })
+        let fabric = passive(fabric);
+        let (states, transmissions) = self.restore(snapshots, &fabric);
+        let course = Course { start: span.start, end: span.end, has_new_faults: false };
+        self.run(&fabric, states, course, transmissions, max_work)
     }
 
-    /// Repeats the whole run, whose nodes began in these `states`, within `max_work`.
+    /// Repeats this `span` of a run of `fabric`, whose nodes began in these `states`, within `max_work`. The copy
+    /// takes the run's own course until the watchdog would release a peer or break a cycle.
+    pub fn repeat_unhelped(
+        &mut self,
+        states: Vec<InitialState>,
+        fabric: &Fabric,
+        span: Range<Time>,
+        max_work: Work,
+    ) -> Result<Outcome, Error> {
+        let end = span.end.min(fabric.settings.stop_time());
+        let course = Course { start: span.start, end, has_new_faults: true };
+        self.run(&passive(fabric), states, course, 0, max_work)
+    }
+
+    /// Repeats the whole run of `fabric`, whose nodes began in these `states`, within `max_work`.
     ///
     /// Unless a node hangs, this copy has no watchdog at all. It is then the very run that a user gets
     /// with `watchdog.action = "off"`.
-    pub fn repeat(&mut self, states: Vec<InitialState>, max_work: Work) -> Result<Outcome, Error> {
-        let mut fabric = self.fabric.clone();
-        fabric.settings.watchdog.is_passive = true;
-        let fabric = off_unless_a_node_hangs(fabric, Time::ZERO);
+    pub fn repeat_unwatched(
+        &mut self,
+        states: Vec<InitialState>,
+        fabric: &Fabric,
+        max_work: Work,
+    ) -> Result<Outcome, Error> {
+        let fabric = off_unless_a_node_hangs(fabric.clone(), Time::ZERO);
+        self.repeat_unhelped(states, &fabric, Time::ZERO..Time::NEVER, max_work)
+    }
+
+    fn run(
+        &mut self,
+        fabric: &Fabric,
+        states: Vec<InitialState>,
+        course: Course,
+        transmissions: u64,
+        max_work: Work,
+    ) -> Result<Outcome, Error> {
         let budget = ThreadBudget { threads: self.threads, ..ThreadBudget::default() };
-        with_executor(&fabric, budget, states, |executor| {
-            self.coordinate(executor, &fabric, Time::ZERO, LaterFaults::Injected, 0, max_work)
+        with_executor(fabric, budget, states, |executor| {
+            self.coordinate(executor, fabric, course, transmissions, max_work)
         })
     }
 
@@ -86,13 +113,11 @@ impl Copier<'_> {
         &mut self,
         mut snapshots: Vec<Snapshot>,
         fabric: &Fabric,
-        start: Time,
     ) -> (Vec<InitialState>, u64) {
         snapshots.sort_by_key(|snapshot| snapshot.node);
         let mut transmissions = 0;
         let states = snapshots.iter().map(|snapshot| {
-            let (mut node, arrivals) = snapshot.decode();
-            node.replace_faults(fabric, start);
+            let (node, arrivals) = snapshot.decode();
             let progress = node.progress(fabric);
             transmissions += progress.transmissions;
             self.work.transmissions += fabric.topology.ports(node.id()).len() as u64
@@ -107,17 +132,13 @@ impl Copier<'_> {
         &mut self,
         executor: &mut dyn Executor,
         fabric: &Fabric,
-        start: Time,
-        later_faults: LaterFaults,
+        Course { start, end, has_new_faults }: Course,
         mut transmissions: u64,
         max_work: Work,
     ) -> Result<Outcome, Error> {
         let (quiet_periods, interval) = (quiet_periods(fabric, start), barrier_interval(fabric));
         let (mut barrier, settle) = (BarrierState::starting_at(start), fabric.time_to_settle());
-        let mut next_look = match later_faults {
-            LaterFaults::Omitted => next_fault(self.fabric, start),
-            LaterFaults::Injected => fabric.settings.stop_time(),
-        };
+        let mut next_look = end;
         while self.work.is_within(max_work) {
             (self.on_barrier)()?;
             let now = barrier.next(interval);
@@ -127,7 +148,7 @@ impl Copier<'_> {
             self.work.transmissions += progress.transmissions - transmissions;
             self.work.barriers += 1;
             transmissions = progress.transmissions;
-            let may_resume = later_faults == LaterFaults::Injected
+            let may_resume = has_new_faults
                 && progress.busy_hosts > 0
                 && progress.nodes_with_pending_faults > 0
                 && now < next_look;
@@ -171,6 +192,13 @@ pub(super) fn next_fault(fabric: &Fabric, start: Time) -> Time {
     beginnings.filter(|&from| from >= start).min().unwrap_or(Time::NEVER)
 }
 
+/// Returns `fabric` with a watchdog that leaves healthy peers alone.
+fn passive(fabric: &Fabric) -> Fabric {
+    let mut fabric = fabric.clone();
+    fabric.settings.watchdog.is_passive = true;
+    fabric
+}
+
 /// Returns how long a copy from `start` must stand still. A passive watchdog changes nothing then,
 /// unless it has a hung node to give up on. So there is otherwise no need to wait for its timers.
 fn quiet_periods(fabric: &Fabric, start: Time) -> QuietPeriods {
@@ -181,6 +209,7 @@ fn quiet_periods(fabric: &Fabric, start: Time) -> QuietPeriods {
 fn off_unless_a_node_hangs(mut fabric: Fabric, start: Time) -> Fabric {
     let is_hung = |fault: &Fault| {
         matches!(fault.kind, FaultKind::Freeze | FaultKind::PauseStorm { .. })
+            && fault.from != Time::NEVER
             && start <= fault.until
     };
     if !fabric.faults.iter().any(is_hung) {

@@ -45,6 +45,8 @@ pub(crate) struct Interventions {
     /// When it first changed the course of the run, if the routes can form a cycle. If the run ended
     /// with a cycle before the watchdog had done anything, this is the time of that end.
     pub first_at: Option<Time>,
+    /// When it first let a paused peer send.
+    pub first_release: Option<Time>,
     /// The cycles on which it acted, in order of time.
     pub cycles: Vec<Cycle>,
 }
@@ -66,6 +68,7 @@ pub(crate) struct CycleFinder {
     can_form_cycle: OnceCell<bool>,
     /// When any node, even a host, first probed or released a peer, or flushed a queue.
     first_action: Option<Time>,
+    first_release: Option<Time>,
     /// When switches released a peer or flushed a queue, in order.
     actions: Vec<Time>,
     pauses: Vec<Pause>,
@@ -99,6 +102,9 @@ impl CycleFinder {
                 ..
             } if *self.can_form_cycle.get_or_init(|| can_form_cycle(fabric)) => {
                 self.first_action.get_or_insert(at);
+                if fabric.settings.watchdog.is_lossless() {
+                    self.first_release.get_or_insert(at);
+                }
                 if !topology.is_host(node) {
                     self.actions.push(at);
                 }
@@ -154,7 +160,8 @@ impl CycleFinder {
         cycles.sort_by_key(|cycle| cycle.at);
         let first_at = self.first_action.into_iter().chain(cycles.first().map(|it| it.at)).min();
         let ends_in_cycle = self.last_waits.filter(|(_, waits)| waits.find_cycle().is_some());
-        Interventions { first_at: first_at.or(ends_in_cycle.map(|(at, _)| at)), cycles }
+        let first_at = first_at.or(ends_in_cycle.map(|(at, _)| at));
+        Interventions { first_at, first_release: self.first_release, cycles }
     }
 }
 

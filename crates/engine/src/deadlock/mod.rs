@@ -6,6 +6,13 @@
 //! help. The cycle is a deadlock if the copy locks, and its `waits` then name the ports. The `work` of
 //! all copies is limited.
 //!
+//! A later fault could flush a locked queue or lock another, and many parts of a node know of their faults
+//! beforehand. So that second simulation has only the faults so far, and begins afresh for a cycle that comes after
+//! another fault.
+//!
+//! The lossless watchdog's releases let more packets in, and may be what closes a cycle. No switch has that watchdog.
+//! So if it has released a peer before the first deadlock, that counts only if the run also locks without its help.
+//!
 //! A release, a flush or even a probe may also keep a cycle from ever forming. So if no cycle was a deadlock, one
 //! more copy repeats the whole run without the watchdog.
 //!
@@ -19,10 +26,11 @@ mod waits;
 mod work;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::atomic::Ordering;
 
-use fabric_model::Experiment;
 use fabric_model::units::Time;
+use fabric_model::{Experiment, Fabric};
 use fabric_records::Incident;
 
 pub(crate) use cycles::{Cycle, CycleFinder, Interventions};
@@ -35,6 +43,7 @@ use crate::executor::Executor;
 use crate::initial_state::InitialState;
 use crate::threads::{ThreadBudget, with_executor};
 use copy::{Copier, Outcome, next_fault};
+use cycles::PauseId;
 
 /// What is known of a cycle.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -77,14 +86,17 @@ impl DeadlockTest<'_> {
     /// Returns the reports of a run whose watchdog has made these `interventions`.
     pub fn judge(&self, interventions: &Interventions) -> Result<Reports, Error> {
         let Some(first_at) = interventions.first_at else { return Ok(Vec::new()) };
-        let states = || InitialState::of_all_nodes(self.experiment);
-        let mut found = self.judge_cycles(states, &interventions.cycles)?;
+        let states = |fabric: &Fabric| InitialState::of_all_nodes_in(self.experiment, fabric);
+        let mut found =
+            self.judge_cycles(Origin { at: Time::ZERO, states: &states }, interventions)?;
         if found.iter().all(|(incident, _)| *incident == Incident::SlowCycle) {
+            let fabric = &self.experiment.fabric;
             self.on_barrier()?;
-            let (incident, waits) = match self
-                .copier(&|| self.on_barrier())
-                .repeat(states(), self.work.limit_to_find())?
-            {
+            let (incident, waits) = match self.copier(&|| self.on_barrier()).repeat_unwatched(
+                states(fabric),
+                fabric,
+                self.work.limit_to_find(),
+            )? {
                 Outcome::Free => return Ok(found),
                 Outcome::Locked(waits) => (Incident::Deadlock, waits),
                 Outcome::Undecided(waits) => (Incident::UntestedCycle, waits),
@@ -94,95 +106,154 @@ impl DeadlockTest<'_> {
         Ok(found)
     }
 
-    /// Returns the reports for the `cycles` of a run, or of a part of one, whose nodes began in these
-    /// `states`. The cycles must be in order of time.
+    /// Returns the reports for the cycles among the `interventions` of a run, or of a part of one, that began at
+    /// this `origin`.
     pub fn judge_cycles(
         &self,
-        states: impl FnOnce() -> Vec<InitialState>,
-        cycles: &[Cycle],
+        origin: Origin<'_>,
+        interventions: &Interventions,
     ) -> Result<Reports, Error> {
-        if cycles.is_empty() {
-            return Ok(Vec::new());
-        }
-        self.on_barrier()?;
-        let budget = ThreadBudget { threads: self.threads, ..ThreadBudget::default() };
-        let mut cycles = cycles.to_vec();
-        let findings = with_executor(&self.experiment.fabric, budget, states(), |replay| {
-            self.find(replay, &mut self.copier(&|| self.on_barrier()), &mut cycles)
-        })?;
-        Ok(reports(cycles.into_iter().zip(findings)))
-    }
-
-    fn copier<'a>(&'a self, on_barrier: &'a dyn Fn() -> Result<(), Error>) -> Copier<'a> {
-        let fabric = &self.experiment.fabric;
-        Copier { fabric, threads: self.threads, on_barrier, work: Work::default() }
-    }
-
-    fn find(
-        &self,
-        replay: &mut dyn Executor,
-        copier: &mut Copier<'_>,
-        cycles: &mut [Cycle],
-    ) -> Result<Vec<Finding>, Error> {
-        let fabric = &self.experiment.fabric;
-        let mut max_work = self.work.limit_to_find();
-        let (mut findings, mut locked_pauses) = (Vec::new(), BTreeSet::new());
-        let mut next_event = Time::ZERO;
-        while let Some(cycle) = cycles.get(findings.len()) {
-            if cycle.pauses().any(|pause| locked_pauses.contains(&pause)) {
-                findings.push(Finding::Locked);
-                continue;
-            }
-            self.replay_until(replay, &mut next_event, cycle.at)?;
-            // The copy shows what the run would have come to until its next fault. So it also answers
-            // for the other cycles of that time, which follow from the watchdog's own actions.
-            let (start, next_fault) = (cycle.at, next_fault(fabric, cycle.at));
-            let end = cycles.partition_point(|it| it.at <= next_fault);
-            let covered = &mut cycles[findings.len()..end];
-            match copier.continue_from(replay.save()?, start, max_work)? {
-                Outcome::Free => findings.extend(covered.iter().map(|_| Finding::Harmless)),
-                Outcome::Locked(waits) => {
-                    if locked_pauses.is_empty() {
-                        max_work = self.work.limit_to_count(copier.work);
-                    }
-                    let index = waits.blame(covered, &locked_pauses);
-                    findings.extend(std::iter::repeat_n(Finding::Harmless, index));
-                    findings.push(Finding::Locked);
-                    locked_pauses.extend(covered[index].pauses());
-                }
-                Outcome::Undecided(_) => {
-                    let has_locked = !locked_pauses.is_empty();
-                    let untested = if has_locked { Finding::Presumed } else { Finding::Untested };
-                    findings.resize(cycles.len(), untested);
-                }
-            }
-        }
-        Ok(findings)
-    }
-
-    /// Has `replay` handle all events before `end`. It has none before `next_event`.
-    fn replay_until(
-        &self,
-        replay: &mut dyn Executor,
-        next_event: &mut Time,
-        end: Time,
-    ) -> Result<(), Error> {
-        let fabric = &self.experiment.fabric;
-        let interval = barrier_interval(fabric);
-        while *next_event < end {
+        let on_barrier = || self.on_barrier();
+        let mut search = Search {
+            test: self,
+            origin,
+            first_release: interventions.first_release,
+            copier: self.copier(&on_barrier),
+            max_work: self.work.limit_to_find(),
+            replayed: Work::default(),
+            max_replayed: self.work.limit_to_find(),
+            cycles: interventions.cycles.clone(),
+            findings: Vec::new(),
+            locked_pauses: BTreeSet::new(),
+        };
+        while search.next_cycle().is_some() {
             self.on_barrier()?;
-            let until = next_event.next_multiple(interval).min(end);
-            let report = replay.advance(*next_event, until)?;
-            report.ensure_no_violation(fabric, until)?;
-            *next_event = report.next_event;
+            search.judge_until_next_fault()?;
         }
-        Ok(())
+        Ok(reports(search.cycles.into_iter().zip(search.findings)))
+    }
+
+    fn copier<'a>(&self, on_barrier: &'a dyn Fn() -> Result<(), Error>) -> Copier<'a> {
+        Copier { threads: self.threads, on_barrier, work: Work::default() }
     }
 
     fn on_barrier(&self) -> Result<(), Error> {
         (self.control.on_progress)(self.progress);
         let should_stop = self.control.should_stop.load(Ordering::Relaxed);
         if should_stop { Err(Error::StoppedWhileTestingCycles) } else { Ok(()) }
+    }
+}
+
+/// Where a run, or a part of one, began.
+#[derive(Clone, Copy)]
+pub(crate) struct Origin<'a> {
+    pub at: Time,
+    /// Returns the states of the nodes at that time, for a copy that has the faults of this fabric.
+    pub states: &'a dyn Fn(&Fabric) -> Vec<InitialState>,
+}
+
+/// Goes through the cycles of a run in order of time.
+struct Search<'a> {
+    test: &'a DeadlockTest<'a>,
+    origin: Origin<'a>,
+    first_release: Option<Time>,
+    copier: Copier<'a>,
+    max_work: Work,
+    /// The work of simulating the run again up to its cycles, and how much of that may precede another start.
+    replayed: Work,
+    max_replayed: Work,
+    cycles: Vec<Cycle>,
+    /// One for each of the cycles that have been judged.
+    findings: Vec<Finding>,
+    locked_pauses: BTreeSet<PauseId>,
+}
+
+impl Search<'_> {
+    /// Returns the time of the next cycle that needs a copy. One that shares a pause with a deadlock needs none.
+    fn next_cycle(&mut self) -> Option<Time> {
+        loop {
+            let cycle = self.cycles.get(self.findings.len())?;
+            if !cycle.pauses().any(|pause| self.locked_pauses.contains(&pause)) {
+                return Some(cycle.at);
+            }
+            self.findings.push(Finding::Locked);
+        }
+    }
+
+    /// Judges the next cycle, and all others that come before the next fault.
+    fn judge_until_next_fault(&mut self) -> Result<(), Error> {
+        if !self.replayed.is_within(self.max_replayed) {
+            self.give_up();
+            return Ok(());
+        }
+        let mut fabric = self.test.experiment.fabric.clone();
+        let end = next_fault(&fabric, self.cycles[self.findings.len()].at);
+        fabric.put_off_faults_from(end);
+        let budget = ThreadBudget { threads: self.test.threads, ..ThreadBudget::default() };
+        with_executor(&fabric, budget, (self.origin.states)(&fabric), |replay| {
+            let (interval, earlier) = (barrier_interval(&fabric), self.replayed.transmissions);
+            let mut next_event = self.origin.at;
+            while let Some(start) = self.next_cycle().filter(|&at| at <= end) {
+                while next_event < start {
+                    self.test.on_barrier()?;
+                    let until = next_event.next_multiple(interval).min(start);
+                    let report = replay.advance(next_event, until)?;
+                    report.ensure_no_violation(&fabric, until)?;
+                    next_event = report.next_event;
+                    self.replayed.transmissions = earlier + report.progress.transmissions;
+                    self.replayed.barriers += 1;
+                }
+                self.judge_from(replay, &fabric, start..end)?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Continues a copy of `replay`, which has reached the next cycle at the start of this `span`.
+    ///
+    /// The copy shows what the run would have come to until its next fault, which ends the span. So it also answers
+    /// for the other cycles of that time, which follow from the watchdog's own actions.
+    fn judge_from(
+        &mut self,
+        replay: &mut dyn Executor,
+        fabric: &Fabric,
+        span: Range<Time>,
+    ) -> Result<(), Error> {
+        let covered = self.findings.len()..self.cycles.partition_point(|it| it.at <= span.end);
+        let mut outcome =
+            self.copier.continue_from(replay.save()?, fabric, span.clone(), self.max_work)?;
+        let is_first = self.locked_pauses.is_empty();
+        let follows_release = self.first_release.is_some_and(|at| at < span.start);
+        if matches!(outcome, Outcome::Locked(_)) && is_first && follows_release {
+            let (states, whole) = ((self.origin.states)(fabric), self.origin.at..span.end);
+            match self.copier.repeat_unhelped(states, fabric, whole, self.max_work)? {
+                Outcome::Locked(_) => {}
+                other => outcome = other,
+            }
+        }
+        match outcome {
+            Outcome::Free => self.findings.resize(covered.end, Finding::Harmless),
+            Outcome::Locked(waits) => {
+                if is_first {
+                    self.max_work = self.test.work.limit_to_count(self.copier.work);
+                    self.max_replayed = self.test.work.limit_to_count(self.replayed);
+                }
+                let index =
+                    covered.start + waits.blame(&mut self.cycles[covered], &self.locked_pauses);
+                self.findings.resize(index, Finding::Harmless);
+                self.findings.push(Finding::Locked);
+                self.locked_pauses.extend(self.cycles[index].pauses());
+            }
+            Outcome::Undecided(_) => self.give_up(),
+        }
+        Ok(())
+    }
+
+    /// Leaves all remaining cycles without a copy.
+    fn give_up(&mut self) {
+        let has_locked = !self.locked_pauses.is_empty();
+        let untested = if has_locked { Finding::Presumed } else { Finding::Untested };
+        self.findings.resize(self.cycles.len(), untested);
     }
 }
 

@@ -60,6 +60,7 @@ pub fn initial_summary(experiment: &Experiment, scenario: &str, label: &str) -> 
         full_frame_bytes: (fabric.largest_frame() + fabric.settings.packet.gap).0,
         control_frame_bytes: (fabric.settings.packet.pause + fabric.settings.packet.gap).0,
         smallest_frame_bytes: fabric.settings.packet.smallest_on_wire().0,
+        uses_cbfc: fabric.settings.uses_cbfc(),
         pause_reaction_ns: fabric.settings.pfc.reaction.as_nanos(),
         switch_latency_ns: rounded_up_ns(fabric.settings.switch.latency),
         nic_send_latency_ns: rounded_up_ns(fabric.settings.nic.send_latency),

@@ -1,5 +1,6 @@
 //! Credit-based flow control in whole fabrics.
 
+use fabric_model::pause_bound::SafeBound;
 use fabric_records::{PauseRow, PortPriorityRow};
 
 use crate::deadlock::ring;
@@ -144,4 +145,82 @@ fn credits_that_cannot_work_are_refused_with_the_reason() {
         let refusal = refusal.downcast::<String>().unwrap();
         assert!(refusal.contains(key) && refusal.contains(reason), "{refusal}");
     }
+}
+
+#[test]
+fn a_port_that_waits_for_half_of_the_time_is_paused_for_half_whatever_the_size_of_its_frames() {
+    for (payload, bytes) in [(4096, 4096), (4096, 1024), (4096, 512), (9000, 2048)] {
+        let flows = (0..20_000_000 / bytes).map(|it| flow(it as u32 % 2, 2, bytes));
+        let results = with_cbfc(Setup::star(3).flows(flows))
+            .set("packet.payload", format!("{payload}B"))
+            .set("switch.buffer", "1MB")
+            .deliver();
+        let (port, took_ns) = (&results.ports(0, 3)[0], results.last_delivery_ns() as f64);
+        let idle = 1.0 - port.sent_bytes as f64 * 0.08 / took_ns;
+        assert_within(idle, 0.49..0.51);
+        assert_within(port.paused_ns as f64 / took_ns, 0.9 * idle..=idle);
+    }
+}
+
+#[test]
+fn a_wait_for_credits_that_are_lost_or_held_back_is_no_deadlock() {
+    let lone = with_cbfc(Setup::star(2).flows([flow(0, 1, 2_000_000)]))
+        .set("topology.rate", "800Gbps")
+        .set("pfc.quanta", 1000)
+        .set("watchdog.action", "off");
+    let errors = "kind = 'bit_errors', a = 2, b = 1, at = '1us', ber = 1e-2, for = '30us'";
+    let losing = lone.clone().set("cbfc.credits", 1000).load("faults", errors);
+    assert!(losing.set("cbfc.sync_period", "1ms").deliver().summary().drops.total() > 0);
+
+    let links = ["0 2 100Gbps 1us", "2 1 10Gbps 1us"];
+    let slow = with_cbfc(Setup::graph(2, 1, &links).flows([flow(0, 1, 200_000)]));
+    (slow.set("pfc.expires", false).set("watchdog.action", "off"))
+        .set("cbfc.credits", 10 * CREDITS_OF_A_FRAME)
+        .set("cbfc.update_spacing", "1MiB")
+        .deliver();
+}
+
+#[test]
+fn few_credits_make_a_tight_bound_be_refused_for_one_that_then_holds() {
+    for (bytes, messages) in [(300_000, 1), (100, 1500)] {
+        let flows = (0..64 * messages).map(|it| flow(it % 64, 64, bytes));
+        let setup = with_cbfc(Setup::star(65).flows(flows))
+            .set("topology.delay", "10us")
+            .set("cbfc.credits", 2 * CREDITS_OF_A_FRAME)
+            .set("switch.buffer", "1MB")
+            .set("watchdog.bound", "300us");
+        let safe = SafeBound::if_above_requested(&setup.experiment()).unwrap();
+        assert!(safe.limit.to_string().contains("`cbfc.credits`"), "{}", safe.limit);
+        assert_eq!(setup.run().summary().reason.as_deref(), Some("bound_too_tight"), "{bytes}");
+        let kept = setup.set("watchdog.bound", safe.bound).deliver().summary().pause;
+        assert_within(kept.longest_ns, ..=safe.bound.as_nanos());
+    }
+}
+
+#[test]
+fn a_link_is_known_to_be_short_of_credits_and_carries_what_they_allow() {
+    let lone = with_cbfc(Setup::star(2).flows([flow(0, 1, 10_000_000)]))
+        .set("topology.delay", "5us")
+        .set("nic.ack_priority", 5);
+    assert_eq!(lone.experiment().fabric.links_short_of_credits().count(), 0);
+    let short = lone.set("cbfc.credits", 4 * CREDITS_OF_A_FRAME);
+    let fabric = short.experiment().fabric;
+    let rates = Vec::from_iter(fabric.links_short_of_credits().map(|(_, rate)| rate.as_bps()));
+    let took_ns = took_ns(&short.deliver().messages()[0]) as f64;
+    let carried = 10_000_000.0 / 4096.0 * 4178.0 * 8e9 / took_ns;
+    assert_eq!(rates.len(), 4);
+    assert_within(carried / rates.into_iter().fold(f64::MAX, f64::min), 0.9..=1.0);
+}
+
+#[test]
+fn credits_depend_neither_on_pfc_nor_on_cells_that_their_node_lacks() {
+    let setup = with_cbfc(Setup::incast(2, 1000)).set("topology.delay", "5us");
+    let credits = |setup: Setup| {
+        let fabric = setup.experiment().fabric;
+        Vec::from_iter(fabric.topology.nodes().map(|it| fabric.credit_limits(it)))
+    };
+    let [shared, of_tier] =
+        ["switch.cell", "switch.leaf.cell"].map(|key| credits(setup.clone().set(key, "254B")));
+    assert_eq!(shared, of_tier);
+    assert_eq!(credits(setup.clone().set("pfc.reaction", "10us")), credits(setup));
 }

@@ -258,3 +258,16 @@ fn a_round_trip_that_includes_a_freeze_does_not_stall_later_messages() {
     // The second message may wait for one RTO of 67.1 ms.
     assert_within(frozen.deliver().last_delivery_ns(), ..2_068_000_000);
 }
+
+#[test]
+fn a_straggler_makes_up_none_of_its_lateness_while_it_is_frozen() {
+    let late = "ranks = '0-1', stragglers = { ranks = '0', delay = '2ms' }";
+    let model = "model = { parameters = 1e4, layers = 1, hidden = 8, sequence = 8 }, compute.forward = '1us'";
+    for (table, keys) in [("training", "bytes = '1kB'"), ("jobs", model)] {
+        let setup = Setup::star(2).load(table, &format!("{late}, {keys}"));
+        let frozen =
+            setup.clone().load("faults", "kind = 'freeze', a = 0, at = '500us', for = '1ms'");
+        let [frozen_ns, usual_ns] = [frozen, setup].map(|it| it.deliver().last_delivery_ns());
+        assert_eq!(frozen_ns - usual_ns, 1_000_000, "{table}");
+    }
+}

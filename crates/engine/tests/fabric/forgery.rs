@@ -182,8 +182,19 @@ fn an_ack_for_more_than_was_sent_does_not_swallow_the_next_message() {
 fn a_message_far_ahead_of_its_turn_takes_no_memory_for_those_that_it_passes() {
     let trailer = (7_u64, 1_u64 << 50, vec![(); 0]);
     let none = None::<()>;
-    let ext =
-        (Some(trailer), 0_u64, none, vec![(); 0], none, (0_u64, 0_u64), none, false, none, none);
+    let ext = (
+        Some(trailer),
+        0_u64,
+        none,
+        vec![(); 0],
+        none,
+        (0_u64, 0_u64),
+        none,
+        false,
+        none,
+        none,
+        0_u64,
+    );
     let out = host_given(0, 0, Some(ext));
     assert!(out.records.iter().any(|record| matches!(record.event, Event::Delivered { .. })));
 }

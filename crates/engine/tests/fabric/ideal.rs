@@ -35,6 +35,7 @@ mod routing;
 mod scale_up;
 mod schedules;
 mod selective_repeat;
+mod slow_hosts;
 mod thread_counts;
 mod watchdog;
 

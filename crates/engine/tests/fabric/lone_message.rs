@@ -65,3 +65,18 @@ fn an_idle_hour_is_skipped_and_changes_nothing() {
         assert_eq!(took_ns(&messages[1]), took_ns(&messages[0]), "{scheme}");
     }
 }
+
+#[test]
+fn the_ideal_time_counts_the_pcie_of_both_hosts_and_is_never_beaten() {
+    for pcie in ["10Gbps", "50Gbps", "99Gbps"] {
+        for bytes in [1, 4096, 4097, 10_000, 2_000_000] {
+            let star =
+                Setup::star(2).set("servers", format!("{{ gpus = 1, pcie_rate = '{pcie}' }}"));
+            let flows = [flow(0, 1, bytes), flow(0, 1, bytes).start_ns(10_000_000)];
+            for message in star.flows(flows).deliver().messages() {
+                let late_ns = took_ns(&message).checked_sub(message.ideal_ns);
+                assert!(late_ns.is_some_and(|ns| ns <= 1), "{pcie}: {message:?}");
+            }
+        }
+    }
+}

@@ -34,6 +34,7 @@ mod routing;
 mod scale_up;
 mod schedules;
 mod selective_repeat;
+mod slow_hosts;
 mod stopping;
 mod thread_counts;
 mod trimming;

@@ -436,7 +436,8 @@ fn a_nic_of_400_gbps_has_four_channels_and_one_of_100_has_two() {
 #[test]
 fn rings_enter_a_rack_of_72_gpus_by_only_as_many_nics_as_nvlink_can_feed() {
     let racks = "servers = { count = 36, gpu = 'gb200' }\ntopology.kind = 'rail-only'";
-    let setup = Setup::new(racks).set("nccl.schedule", "nccl");
+    // The tuner would take LL, which uses only three channels for so few bytes.
+    let setup = Setup::new(racks).set("nccl.schedule", "nccl").set("nccl.proto", "simple");
     let results = setup.load("training", "ranks = 144, bytes = '2MiB', collective = 'broadcast'");
     let entries = pairs(&on_network(&results.deliver())).into_iter().filter(|it| it.1 >= 72);
     assert_eq!(entries.count(), 16);
@@ -471,4 +472,21 @@ fn the_tuner_chooses_among_the_protocols_that_each_collective_is_allowed() {
     assert_ne!(protocol("^LL128", "all-reduce", "1MiB"), "LL128");
     assert_eq!(protocol("allreduce:LL", "all-reduce", "64MiB"), "LL");
     assert_eq!(protocol("allreduce:LL", "all-gather", "64MiB"), "Simple");
+}
+
+/// NCCL's own estimates for these servers are least for LL up to 3 MB, and for LL128 up to 390 MB.
+#[test]
+fn the_tuner_counts_a_step_for_each_rank_of_a_broadcast_whose_rings_differ() {
+    let protocols = |gpus: u32, collective: &str| {
+        let sizes = "['512KiB', '64MiB', '1GiB']";
+        let job = format!("ranks = 'all', collective = '{collective}', bytes = {sizes}");
+        let setup = servers("rail-optimised", 4).set("servers.gpus", gpus);
+        let setup = setup.set("topology.rate", "400Gbps").set("until", "1us");
+        let chosen = choices(&setup.load("training", &job).run());
+        Vec::from_iter(chosen.iter().map(|it| it.split(' ').nth(1).unwrap().to_owned()))
+    };
+    for collective in ["broadcast", "reduce"] {
+        assert_eq!(protocols(8, collective), ["LL", "LL128", "Simple"]);
+        assert_eq!(protocols(1, collective), ["LL128", "Simple", "Simple"]);
+    }
 }

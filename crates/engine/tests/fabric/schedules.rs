@@ -198,3 +198,17 @@ fn a_rank_may_wait_at_one_nic_for_what_happens_at_another() {
     assert!(messages[1].start_ns > messages[0].acked_ns);
     assert!(messages[2].start_ns > messages[0].delivered_ns);
 }
+
+#[test]
+fn a_calc_stops_while_its_host_is_down_and_fails_if_that_never_returns() {
+    let sender = "a: calc 1000000; b: calc 1000000; c: send 1b to 1; c requires b";
+    let setup = goal(&[sender, "recv 1b from 0"]);
+    for kind in ["crash", "freeze"] {
+        let fault = format!("kind = '{kind}', a = 0, at = '100us'");
+        let brief = setup.clone().load("faults", &format!("{fault}, for = '800us'"));
+        assert_eq!(starts(&brief.deliver().messages()), [2_800_000]);
+    }
+    let lasting = setup.load("faults", "kind = 'crash', a = 0, at = '1500us'").run();
+    assert_eq!(lasting.summary().status, Status::Finished);
+    assert_eq!(lasting.messages()[0].outcome, Outcome::Failed);
+}

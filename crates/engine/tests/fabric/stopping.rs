@@ -120,3 +120,23 @@ fn a_run_that_is_stopped_as_it_resumes_does_not_read_all_of_a_long_log_and_keeps
     assert!(ended.resumed_from_ns >= Some(stopped_ns));
     assert_eq!(ended.digest, setup.run().summary().digest);
 }
+
+#[test]
+fn a_run_whose_hosts_only_await_news_of_its_last_acks_has_finished() {
+    let setup = Setup::star(4)
+        .set("topology.delay", "25us")
+        .set("dependencies.receiver_learns", "at-ack")
+        .load("training", "ranks = '0-3', bytes = '64KiB'");
+    let whole = setup.deliver();
+    let mut acked_ns = Vec::from_iter(whole.messages().iter().filter_map(|it| it.acked_ns));
+    acked_ns.sort_unstable();
+    let until = |ns: u64| setup.clone().set("until", format!("{ns}ns"));
+    let last_ns = *acked_ns.last().unwrap();
+    assert_eq!(until(last_ns + 1).deliver().summary().digest, whole.summary().digest);
+    // Between two steps every rank awaits such news too, but has more to send.
+    for ns in [acked_ns[0] + 5_000, last_ns - 1] {
+        let stopped = until(ns).run();
+        assert_eq!(stopped.summary().reason.as_deref(), Some(Summary::TIME_LIMIT));
+        assert_eq!(stopped.summary().simulated_time_ns, ns);
+    }
+}

@@ -1,6 +1,7 @@
 //! Whatever keeps a port paused, the watchdog ends it within the bound.
 
 mod reports;
+mod sonic;
 
 use fabric_model::ids::NodeId;
 use fabric_records::{DropCause, DropRow, Incident, NodeRow, Outcome, PauseRow, WatchdogRow};

@@ -92,7 +92,11 @@ impl Transfer {
         let sprayed = cables
             .first()
             .and_then(|_| cx.fabric.latency().bps_over_ports(&cx.paths, hosts.into()));
-        (sprayed.map_or(slowest, |bps| bps / 8e9), latency_ns, latency_ns + ack_ns)
+        let of_pcie =
+            cables.first().into_iter().flat_map(|_| hosts.map(|it| topology.pcie_limit(it)));
+        let of_links = sprayed.map_or(slowest, |bps| bps / 8e9);
+        let rate = of_pcie.flatten().map(|it| it.as_bps() / 8e9).fold(of_links, f64::min);
+        (rate, latency_ns, latency_ns + ack_ns)
     }
 
     /// How much longer it took than on an empty fabric.

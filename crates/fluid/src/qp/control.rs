@@ -264,6 +264,7 @@ impl Control {
                 coalesced: 0,
                 is_marked: acks.marking > 0.0 && random.unit() < f64::from(acks.marking),
                 rtt: Duration::from_nanos(acks.rtt / 1000),
+                host_time: Duration::ZERO,
                 hops: acks.switches,
                 telemetry: needs.telemetry.then_some(&telemetry),
             };
@@ -301,6 +302,7 @@ impl Control {
             coalesced: 0,
             is_marked: false,
             rtt: self.path.base_rtt,
+            host_time: Duration::ZERO,
             hops: 1,
             telemetry: Some(&telemetry),
         };

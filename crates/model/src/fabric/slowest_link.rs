@@ -22,17 +22,6 @@ pub struct SlowestLink<'a> {
 }
 
 impl Fabric {
-    /// Returns the share of its link's rate at which `port` of `node` sends, while these faults are `in_force`.
-    pub fn share_of_rate<'a>(
-        &self,
-        node: NodeId,
-        port: PortId,
-        in_force: impl Iterator<Item = &'a Fault>,
-    ) -> f64 {
-        let own = if self.topology.is_host(node) { self.settings.nic.efficiency } else { 1.0 };
-        in_force.filter_map(|it| it.share_of_rate(node, port, &self.topology)).fold(own, f64::min)
-    }
-
     /// Returns the link at `port` of `node` at its slowest in the whole run. This reads every fault.
     pub fn slowest_link(&self, node: NodeId, port: PortId) -> SlowestLink<'_> {
         self.slowest_under(self.faults.iter(), node, port)
@@ -78,20 +67,6 @@ impl Fabric {
         })
     }
 
-    /// Iterates over every rate at which some port sends at some time, with repeats.
-    pub(crate) fn sending_rates(&self) -> impl Iterator<Item = Rate> {
-        let when_healthy = self.topology.nodes().flat_map(move |node| {
-            let links = self.topology.port_ids(node).zip(self.topology.ports(node));
-            links.map(move |(port, link)| {
-                link.cable.rate * self.share_of_rate(node, port, std::iter::empty())
-            })
-        });
-        when_healthy.chain(self.faults.iter().filter_map(|fault| match fault.kind {
-            FaultKind::SlowLink { rate, .. } => Some(rate),
-            _ => None,
-        }))
-    }
-
     /// Returns the longest [`SlowestLink::round_trip_of_watchdog`] of any port.
     pub(crate) fn longest_round_trip_of_watchdog(&self) -> Duration {
         self.slowest_links().map(SlowestLink::round_trip_of_watchdog).max().unwrap_or_default()
@@ -123,6 +98,16 @@ impl SlowestLink<'_> {
     /// Returns the longest that a healthy peer takes to respond to an XOFF or to a control frame.
     pub(crate) fn round_trip_of_watchdog(self) -> Duration {
         self.round_trip_of_pause() + beyond_an_xoff(self.incoming, &self.fabric.settings)
+    }
+
+    /// Returns the longest from when the peer starts to send a frame until it has that frame's credits back, if this
+    /// node returns them at once. The update may wait behind a frame.
+    pub(crate) fn round_trip_of_credit(self) -> Duration {
+        let (latency, outgoing) = (self.fabric.latency(), self.incoming.reversed());
+        let sending = latency.serialisation(outgoing.cable, self.fabric.largest_frame()) * 2;
+        self.longest_crossing()
+            + sending.scaled(1.0 / self.shares.receiver)
+            + latency.fixed(outgoing)
     }
 
     /// Returns how long the peer's XOFF holds at this port, if pauses expire.

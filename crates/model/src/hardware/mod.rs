@@ -7,6 +7,7 @@
 
 mod chips;
 pub mod features;
+mod storm_handler;
 
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::settings::Settings;
 use crate::topology::Topology;
 pub use chips::ChipSupport;
+pub(crate) use storm_handler::StormHandler;
 
 /// Whether hardware can be bought, from the easiest to the hardest.
 #[derive(Debug, Display, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

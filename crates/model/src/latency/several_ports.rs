@@ -21,14 +21,14 @@ impl Latency<'_> {
         Some((first * self.share_at(0)).min(last))
     }
 
-    /// Returns the ideal completion time of a message from `src` to `dst`, or `None` if it leaves by
+    /// Returns the ideal time of a message from `src` to `dst` and that of its last ACK, or `None` if it leaves by
     /// only one port.
-    pub(super) fn ideal_time_over_ports(
+    pub(super) fn ideal_times_over_ports(
         self,
         paths: &Paths,
         (src, dst): (NodeId, NodeId),
         message: Bytes,
-    ) -> Option<Duration> {
+    ) -> Option<[Duration; 2]> {
         let first_links = self.first_links(paths, (src, dst))?;
         let contenders =
             Vec::from_iter(first_links.iter().flat_map(|&link| paths.contenders_via(link, dst)));
@@ -49,7 +49,7 @@ impl Latency<'_> {
                 [0, 1].map(|hop| self.wait_at(hop, cuts[hop].kinds(), full_packets, frame));
             there = quickest_trip(frame) + first.max(last);
         }
-        Some(there + contenders.iter().map(|path| self.ack_time(path)).min().unwrap_or_default())
+        Some([there, contenders.iter().map(|path| self.ack_time(path)).min().unwrap_or_default()])
     }
 
     /// Returns the links by which one message leaves `src`, if there are several.

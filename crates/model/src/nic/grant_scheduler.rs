@@ -55,6 +55,8 @@ pub(super) struct GrantScheduler {
     /// If the host is a slow receiver that cannot keep up with all its links, how long it needs for
     /// each byte of credit. Its links share that rate, so a grant on one holds up the pacers of all.
     intake_byte_time: Option<ByteTime>,
+    /// The changes of the host's rate that faults are still to make, the next one last.
+    later_paces: Vec<Pace>,
     /// The pacer that is first in turn if several that share the host's rate are due.
     next_pacer: usize,
     /// The most credit that one grant adds.
@@ -149,6 +151,14 @@ pub(super) struct Grant {
     next_within: Duration,
 }
 
+/// How long a byte of credit takes `from` some time on, at the host and at each of its ports.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+struct Pace {
+    from: Time,
+    intake: Option<ByteTime>,
+    of_ports: Vec<ByteTime>,
+}
+
 impl GrantScheduler {
     /// Returns the scheduler of host `id`, or `None` if the scheme does not use credit.
     pub fn new(fabric: &Fabric, id: NodeId) -> Option<Self> {
@@ -159,9 +169,17 @@ impl GrantScheduler {
         let share = granting.link_share * span.as_f64() / on_wire.as_f64();
         let ports = fabric.topology.ports(id);
         let of_links: f64 = ports.iter().map(|port| port.cable.rate.as_bps()).sum();
-        let receive_rate = fabric.receive_rate(id).filter(|it| it.as_bps() < of_links);
-        let usable = |link: Rate| receive_rate.filter(|&slow| slow < link).unwrap_or(link);
-        let rates = ports.iter().map(|port| usable(port.cable.rate) * share);
+        let pace = |(from, limit): (Time, Option<Rate>)| {
+            let limit = limit.filter(|it| it.as_bps() < of_links);
+            let usable = |link: Rate| limit.filter(|&slow| slow < link).unwrap_or(link);
+            let of_ports = ports.iter().map(|port| (usable(port.cable.rate) * share).byte_time());
+            Pace {
+                from,
+                intake: limit.map(|it| (it * share).byte_time()),
+                of_ports: of_ports.collect(),
+            }
+        };
+        let rates = ports.iter().map(|port| port.cable.rate * share);
         let quantum = span * granting.packets.into();
         let is_sprayed = ports.len() > 1 && fabric.settings.nic.sprays_over_ports();
         let scheduler = match granting.rules {
@@ -175,7 +193,7 @@ impl GrantScheduler {
             }
         };
         Some(Self {
-            intake_byte_time: receive_rate.map(|it| (it * share).byte_time()),
+            later_paces: fabric.receive_rates(id).into_iter().rev().map(pace).collect(),
             is_sprayed,
             ..scheduler
         })
@@ -193,6 +211,7 @@ impl GrantScheduler {
             peers: FxHashMap::default(),
             pacers: rates.map(pacer).collect(),
             intake_byte_time: None,
+            later_paces: Vec::new(),
             next_pacer: 0,
             quantum,
             max_unasked: None,
@@ -210,6 +229,7 @@ impl GrantScheduler {
             return None;
         }
         let peer = (packet.src, packet.qp);
+        self.follow_host(now);
         self.record_demand(peer, port, packet.entropy, packet.ext.as_ref()?.demand, now);
         // The sender of a trimmed packet needs credit to resend it, and has not asked for that.
         if packet.kind == Kind::Trimmed && self.max_unasked.is_some() {
@@ -257,13 +277,31 @@ impl GrantScheduler {
         }
     }
 
+    /// Takes up the rate that the host has `now`. A wait that was worked out for another rate ends with that rate.
+    #[inline(always)]
+    fn follow_host(&mut self, now: Time) {
+        while let Some(pace) = self.later_paces.pop_if(|it| it.from <= now) {
+            self.intake_byte_time = pace.intake;
+            for (pacer, byte_time) in self.pacers.iter_mut().zip(pace.of_ports) {
+                pacer.byte_time = byte_time;
+                pacer.free_at = pacer.free_at.min(now);
+                pacer.unasked_free_at = pacer.unasked_free_at.min(now);
+            }
+        }
+    }
+
     /// Returns when the next grant is due on any port.
     pub fn next_due(&self) -> Time {
-        self.pacers.iter().map(GrantPacer::next_due).min().unwrap_or(Time::NEVER)
+        let paced = self.pacers.iter().map(GrantPacer::next_due).min().unwrap_or(Time::NEVER);
+        self.later_paces
+            .last()
+            .filter(|_| paced != Time::NEVER)
+            .map_or(paced, |it| paced.min(it.from))
     }
 
     /// Issues the next grant, if one is due by `now`.
     pub fn take_due(&mut self, now: Time) -> Option<Grant> {
+        self.follow_host(now);
         let index = self.choose_pacer(now)?;
         let pacer = &mut self.pacers[index];
         let Some(peer) = pacer.round_robin.pop_front() else {

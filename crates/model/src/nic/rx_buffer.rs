@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::fabric::{Fabric, HostRates};
 use crate::ids::{NodeId, PortId, Priority};
 use crate::link_credit_sizes::LinkCreditSizes;
-use crate::packet::Packet;
+use crate::packet::{Kind, Packet};
 use crate::port::Port;
 use crate::settings::Headroom;
 use crate::units::{Bytes, Time};
@@ -35,6 +35,8 @@ pub(super) struct RxBuffer {
     expedited_count: usize,
     /// When the NIC will have processed the first packet, or never if it is frozen or has none.
     next_done: Time,
+    /// When it began to process that packet.
+    begun_at: Time,
     ports: Vec<PortOccupancy>,
     /// The most that any one port and priority has held.
     peak: Bytes,
@@ -80,6 +82,7 @@ impl RxBuffer {
             packets: VecDeque::new(),
             expedited_count: 0,
             next_done: Time::NEVER,
+            begun_at: Time::ZERO,
             ports: ports.collect(),
             peak: Bytes::ZERO,
         }
@@ -209,7 +212,10 @@ impl RxBuffer {
 
     /// Removes the first packet, even if the time to process it has not passed, as after a crash.
     pub fn take(&mut self, cx: &Context<'_>) -> Option<(PortId, Box<Packet>)> {
-        let (port, packet) = self.packets.pop_front()?;
+        let (port, mut packet) = self.packets.pop_front()?;
+        if cx.fabric.needs.host_time && packet.kind == Kind::Data && self.begun_at < cx.now {
+            packet.ext.get_or_insert_default().host_time = cx.now - self.begun_at;
+        }
         let occupancy = &mut self.ports[port.index()];
         occupancy.held[packet.priority.index()] -= packet.frame();
         if self.expedited_count > 0 {
@@ -222,6 +228,7 @@ impl RxBuffer {
 
     /// Starts processing the first packet, and works out when that will be done.
     fn schedule_next(&mut self, cx: &Context<'_>) {
+        self.begun_at = cx.now;
         self.next_done = match self.packets.front().filter(|_| !self.is_frozen) {
             None => Time::NEVER,
             Some((_, packet)) => {

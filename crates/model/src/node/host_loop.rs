@@ -106,6 +106,9 @@ pub(super) fn run_host(
     cursor: &mut Cursor<'_>,
     cx: &mut Context<'_>,
 ) -> Time {
+    if cx.fabric.takes_general_paths {
+        return run_by_general_path(host, filter, cursor, cx);
+    }
     if cursor.entries.len() > Forecast::PACKETS {
         run_full_batches(host, filter.as_deref_mut(), cursor, cx);
     }
@@ -136,6 +139,30 @@ pub(super) fn run_host(
         } else if is_in_turn {
             host.end_turn(until, cx);
             return host.next_timer();
+        } else {
+            return timer;
+        }
+    }
+}
+
+/// Does as [`run_host`] without any of its short cuts, so that tests can compare the two.
+#[cold]
+fn run_by_general_path(
+    host: &mut Host,
+    mut filter: Option<&mut IngressFilter>,
+    &mut Cursor { ref mut entries, base, end_rank, until }: &mut Cursor<'_>,
+    cx: &mut Context<'_>,
+) -> Time {
+    loop {
+        let timer = host.next_timer();
+        if entries.first().is_some_and(|it| it.rank(base) < end_rank && it.at(base) <= timer) {
+            let entry = entries.split_off_first_mut().expect("an entry is due");
+            cx.move_to(entry.at(base));
+            let frame = Frame::Packet(entry.take_packet());
+            filter_and_receive(host, filter.as_deref_mut(), entry.port(), frame, cx);
+        } else if timer < until {
+            cx.move_to(timer);
+            host.on_timer(cx);
         } else {
             return timer;
         }

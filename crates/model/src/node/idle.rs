@@ -17,6 +17,7 @@ impl Node {
     /// arrival. It cannot be given [work requests](Self::post_send) or [single faults](Self::schedule).
     pub fn lazy(fabric: &Fabric, id: NodeId, workload: Workload) -> Self {
         let is_idle = workload.is_empty()
+            && !fabric.takes_general_paths
             && fabric.metered_host != Some(id)
             && fault::changes(&fabric.faults, id, &fabric.topology).next_time() == Time::NEVER;
         if is_idle {

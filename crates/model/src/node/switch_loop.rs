@@ -39,16 +39,18 @@ pub(super) fn run_switch(
 #[inline(always)]
 fn receive_below(
     switch: &mut Switch,
-    filter: Option<&mut IngressFilter>,
+    mut filter: Option<&mut IngressFilter>,
     batch: &mut Batch<'_>,
     end_rank: u64,
     cx: &mut Context<'_>,
 ) {
-    let Some(filter) = filter else { return switch.receive_below(batch, end_rank, cx) };
+    if filter.is_none() && !cx.fabric.takes_general_paths {
+        return switch.receive_below(batch, end_rank, cx);
+    }
     while let Some(at) = batch.next_time(end_rank) {
         switch.run_timers(at, cx);
         cx.move_to(at);
         let (port, packet) = batch.take_next();
-        filter_and_receive(switch, Some(filter), port, Frame::Packet(packet.open()), cx);
+        filter_and_receive(switch, filter.as_deref_mut(), port, Frame::Packet(packet.open()), cx);
     }
 }

@@ -138,7 +138,7 @@ impl Port {
             (std::mem::take(&mut cbfc.exhausted), cbfc.channels, cbfc.sync);
         if sync == Sync::NeedsTimer {
             cbfc.sync = Sync::Waiting;
-            let at = cx.now + within_bound(cx.fabric.settings.cbfc.sync_period, cx);
+            let at = cx.now + cx.fabric.period_of_reports();
             self.set_timer(at, Priority::default(), Action::SyncCredits, timers);
         }
         for priority in exhausted.iter() {
@@ -161,10 +161,9 @@ impl Port {
     /// Pays for a `frame` that is about to be sent, and stops its `priority` if a full one could not follow.
     #[cold]
     pub(super) fn spend_cbfc(&mut self, priority: Priority, frame: Bytes, cx: &Context<'_>) {
-        // A port that is sending is not waiting. And a release that is shorter than a full frame does not count as
-        // one, in tables that round times down to nanoseconds.
-        let pause_at =
-            cx.now + self.time_for(cx.fabric.largest_frame(), cx) + Duration::from_nanos(1);
+        // A port that is sending is not waiting. Tables round times down to nanoseconds, and must still show the
+        // gap between two pauses.
+        let pause_at = cx.now + self.time_for(frame, cx) + Duration::from_nanos(1);
         let was_paused = self.cold.pfc.paused_by_peer.contains(priority);
         let Some(cbfc) = self.cbfc_for(priority) else { return };
         cbfc.channels[priority.index()].spent += cx.fabric.settings.cbfc.cost(frame);
@@ -357,9 +356,9 @@ impl Port {
         cx: &mut Context<'_>,
     ) {
         let (settings, byte_time) = (&cx.fabric.settings, self.cold.byte_time);
+        let rate = cx.fabric.topology.ports(cx.node)[self.cold.id.index()].cable.rate;
         let cbfc = self.cold.cbfc.as_deref_mut().expect("the link uses CBFC");
-        cbfc.next_update_at =
-            cx.now + within_bound(byte_time.times(settings.cbfc.update_spacing), cx);
+        cbfc.next_update_at = cx.now + cx.fabric.spacing_of_updates(rate);
         // The engine counts on no frame crossing a link sooner than the smallest, and on the order of frames.
         let crossing = settings.packet.time_on_link(settings.packet.smallest_frame(), byte_time);
         self.free_at =
@@ -367,9 +366,4 @@ impl Port {
         let update = Frame::Control(Box::new(Control::CreditsFreed { up_to, answers_reset }));
         self.deliver_frame(update, cx.now + crossing + self.delay, cx);
     }
-}
-
-/// Shortens a `wait` for credits that could make a pause exceed the watchdog's bound.
-fn within_bound(wait: Duration, cx: &Context<'_>) -> Duration {
-    wait.min(cx.fabric.settings.watchdog.bound.scaled(0.125))
 }

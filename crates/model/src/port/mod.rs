@@ -94,6 +94,8 @@ struct ColdState {
     rate_changes: rate_changes::RateChanges,
     peer_rate_changes: rate_changes::RateChanges,
     has_host: bool,
+    /// See [`Fabric::takes_general_paths`].
+    is_never_plain: bool,
     /// The priorities for which the next PFC frame must tell the peer XOFF or XON.
     pfc_to_send: PrioritySet,
     controls: VecDeque<Control>,
@@ -143,6 +145,7 @@ impl Port {
                 rate_changes,
                 peer_rate_changes,
                 has_host,
+                is_never_plain: fabric.takes_general_paths,
                 pfc: pfc::State::new(back.peer, id, fabric),
                 cbfc: cbfc::Cbfc::new(back.peer, id, fabric).map(Box::new),
                 ..ColdState::default()
@@ -190,6 +193,7 @@ impl Port {
     fn plain_class(&self) -> Class {
         let is_plain = self.blocked.or(self.refused).or(self.pausing).or(self.urgent).is_empty()
             && !self.checks_arrivals
+            && !self.cold.is_never_plain
             && self.exact_byte_time.is_some()
             && self.usual_priority != Priority::ESCAPE;
         if is_plain { Class::ordinary(self.usual_priority) } else { Class::NONE }

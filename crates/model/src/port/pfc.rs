@@ -157,7 +157,7 @@ impl Port {
             self.cold.watchdog.xon_held.remove(priority);
             self.cold.watchdog.forget_timed_xons(priority);
             self.cold.credits.forget_baseline(priority);
-            self.queue_pfc_frame(PrioritySet::only(priority));
+            self.queue_pfc_frame(PrioritySet::only(priority).without(self.cold.watchdog.pfc_off));
         }
     }
 
@@ -171,7 +171,11 @@ impl Port {
 
     /// The priorities for which a PFC frame that is sent now would say XOFF.
     pub(super) fn xoff_wanted(&self) -> PrioritySet {
-        self.pausing.or(self.cold.health.storming).without(self.cold.watchdog.xon_held)
+        let watchdog = &self.cold.watchdog;
+        self.pausing
+            .without(watchdog.pfc_off)
+            .or(self.cold.health.storming)
+            .without(watchdog.xon_held)
     }
 
     /// Sends the queued PFC frame, and sets the timers that refresh its XOFFs.
@@ -319,21 +323,23 @@ impl Port {
         }
         self.cold.pfc.paused_by_peer.remove(priority);
         self.cold.watchdog.end_wait(priority);
+        self.take_back(priority, cx);
         self.cold.health.awaiting_first_pfc.remove(priority);
         self.update_blocked();
         self.end_pause(priority, cx);
     }
 
     /// Starts timing a pause of `priority`, unless the port holds a link credit for it, or its
-    /// watchdog discards it or ignores its pauses.
+    /// watchdog discards it, ignores its pauses or has given up on it.
     pub(super) fn begin_pause(
         &mut self,
         priority: Priority,
         timers: &mut TimerQueue<PfcTimer>,
         cx: &Context<'_>,
     ) {
-        let may_send = self.cold.credits.held.or(self.cold.watchdog.ignoring);
-        let is_waiting = self.accepts(priority) && !may_send.contains(priority);
+        let watchdog = &self.cold.watchdog;
+        let untimed = self.cold.credits.held.or(watchdog.ignoring).or(watchdog.given_up);
+        let is_waiting = self.accepts(priority) && !untimed.contains(priority);
         if is_waiting && self.paused_since(priority).is_none() {
             self.cold.pfc.pauses[priority].paused_since = Some(cx.now);
             // The peer cannot count these. It still has room while the last credits are on the link.

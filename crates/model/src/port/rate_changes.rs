@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::fabric::Fabric;
-use crate::fault::Fault;
+use crate::fault::{Fault, least_in_force};
 use crate::ids::{NodeId, PortId};
 use crate::units::{Duration, Time};
 
@@ -15,20 +15,14 @@ pub(super) struct RateChanges(Box<[(Time, f64)]>);
 impl RateChanges {
     /// Returns those of `port` of `node`.
     pub fn of(node: NodeId, port: PortId, fabric: &Fabric) -> Self {
-        let slows = |it: &&Fault| it.share_of_rate(node, port, &fabric.topology).is_some();
-        let slowing = Vec::from_iter(fabric.faults.iter().filter(slows));
-        let share_at = |time| {
-            fabric.share_of_rate(
-                node,
-                port,
-                slowing.iter().copied().filter(|it| it.is_in_force(time)),
-            )
-        };
-        let mut times = Vec::from_iter(slowing.iter().flat_map(|it| [it.from, it.until]));
-        times.extend((share_at(Time::ZERO) < 1.0).then_some(Time::ZERO));
-        times.sort_unstable();
-        times.retain(|&time| time != Time::NEVER);
-        Self(times.into_iter().map(|time| (time, share_at(time))).collect())
+        let own = fabric.share_of_rate(node, port, std::iter::empty());
+        let share_of = |it| Some((it, Fault::share_of_rate(it, node, port, &fabric.topology)?));
+        let slowing = Vec::from_iter(fabric.faults.iter().filter_map(share_of));
+        if slowing.is_empty() && own == 1.0 {
+            return Self::default();
+        }
+        let shares = least_in_force(slowing).into_iter();
+        Self(shares.map(|(time, share)| (time, share.map_or(own, |it| it.min(own)))).collect())
     }
 
     pub fn is_empty(&self) -> bool {

@@ -1,8 +1,8 @@
 //! A port's part of the PFC watchdog, which times pauses at both ends of a link.
 //!
 //! The end that is paused probes its peer three times within the bound, and cuts off a peer that
-//! does not answer. Under the `drop` action it instead discards the paused priority in both
-//! directions, as real switches do, and under `forward` it ignores the pause.
+//! does not answer. Under the `drop` action it instead discards the paused priority, as real
+//! switches do, and under `forward` it ignores the pause. What else those two do depends on the chip.
 //!
 //! The end that pauses releases its peer for a moment before the bound is reached, if its device
 //! can find room for what then comes. A port has no queues or buffer of its own, so it asks the
@@ -15,6 +15,7 @@ use super::timer::{Action, WatchdogRequest};
 use super::{PfcTimer, Port};
 use crate::context::Context;
 use crate::control::{Control, PfcProbe};
+use crate::hardware::StormHandler;
 use crate::ids::{Priority, PrioritySet};
 use crate::packet::{Packet, PfcFrame};
 use crate::record::{DropCause, Event, Incident, PausedPort, WatchdogStep};
@@ -29,6 +30,12 @@ pub(super) struct WatchdogState {
     pub discarding: PrioritySet,
     /// Under the `forward` action, the priorities whose pauses are not obeyed.
     pub ignoring: PrioritySet,
+    /// While either action is in force, the priorities on which this port does not pause its own peer.
+    pub pfc_off: PrioritySet,
+    /// At a NIC under either action, the priorities whose pause has been reported as a storm, and is not timed.
+    pub given_up: PrioritySet,
+    /// The priority whose pause led to the peer's being cut off.
+    cut_off_for: Priority,
     /// The priorities for which the peer has been sent an XON that no XOFF may follow yet.
     pub xon_held: PrioritySet,
     /// If a PFC probe is unanswered, when the peer is to be cut off.
@@ -425,6 +432,8 @@ impl Port {
 
     /// Checks a pause of this port. It probes the peer once in each probe period, and cuts the peer
     /// off if a probe goes unanswered. Under `drop` and `forward` a switch takes that action instead.
+    ///
+    /// No real NIC has a watchdog. So under those actions a NIC only waits, unless the bound is to be kept.
     pub(super) fn check_pause(
         &mut self,
         priority: Priority,
@@ -445,8 +454,14 @@ impl Port {
             return self.give_up_waiting(port, priority, timers, cx);
         }
         if !only_times && waited >= period && is_unanswered {
-            self.cut_off(port, priority, cx);
-            return Some(WatchdogRequest::CutOff);
+            if settings.is_lossless() {
+                self.cut_off(port, priority, cx);
+                return Some(WatchdogRequest::CutOff);
+            }
+            if settings.enforces_bound() {
+                self.give_up_on_priority(port, priority, cx);
+            }
+            return None;
         }
         let next_probe = port.since + (Time::ZERO + waited).next_multiple(period).elapsed();
         let mut next_check = next_probe;
@@ -466,12 +481,30 @@ impl Port {
     fn cut_off(&mut self, port: PausedPort, priority: Priority, cx: &mut Context<'_>) {
         cx.record(Event::Watchdog { incident: Incident::Storm, priority, ports: vec![port] });
         self.cold.health.is_cut_off = true;
+        self.cold.watchdog.cut_off_for = priority;
         self.update_blocked();
         self.end_all_pauses(cx);
     }
 
+    /// Reports a NIC's pause of `priority` as a storm, and stops timing it. Its packets wait until the peer resumes
+    /// them, and all other priorities go on.
+    fn give_up_on_priority(&mut self, port: PausedPort, priority: Priority, cx: &mut Context<'_>) {
+        cx.record(Event::Watchdog { incident: Incident::Storm, priority, ports: vec![port] });
+        self.cold.watchdog.given_up.insert(priority);
+        self.end_pause(priority, cx);
+    }
+
+    /// Takes back a `priority` that this NIC had given up on, if it had.
+    #[inline(always)]
+    pub(super) fn take_back(&mut self, priority: Priority, cx: &mut Context<'_>) {
+        if self.cold.watchdog.given_up.contains(priority) {
+            self.cold.watchdog.given_up.remove(priority);
+            self.record_step(WatchdogStep::Restore, priority, cx.now, cx);
+        }
+    }
+
     /// Does what the watchdog of a real switch does. It either discards all packets of `priority` for this
-    /// port and all that arrive on it, or sends them in spite of the pause.
+    /// port, or sends them in spite of the pause.
     fn give_up_waiting(
         &mut self,
         port: PausedPort,
@@ -489,18 +522,34 @@ impl Port {
         self.record_step(step, priority, port.since, cx);
         self.cold.watchdog.discarding.set(priority, drops);
         self.cold.watchdog.ignoring.set(priority, !drops);
+        if storm_handler(cx).turns_pfc_off() && !self.has_cbfc_for(priority) {
+            self.set_pfc_off(priority, true);
+        }
         self.update_blocked();
         self.end_pause(priority, cx);
         self.arm_pause_check(priority, timers, cx);
         drops.then_some(WatchdogRequest::Flush)
     }
 
-    /// Discards a packet that has arrived if its priority is being discarded, and returns whether it did.
+    /// Turns this port's own pauses of `priority` off or on, and tells a peer for which that makes a difference.
+    fn set_pfc_off(&mut self, priority: Priority, is_off: bool) {
+        let wanted = self.xoff_wanted();
+        self.cold.watchdog.pfc_off.set(priority, is_off);
+        if self.xoff_wanted() != wanted {
+            self.queue_pfc_frame(PrioritySet::only(priority));
+        }
+    }
+
+    /// Discards a packet that has arrived if its priority is being discarded and the chip does that in both
+    /// directions, and returns whether it did.
     ///
     /// An urgent packet is treated as in [`Self::send_urgent`]: only a priority that it watches stops it,
     /// and no drop is recorded.
     pub(super) fn discard_arrival(&mut self, packet: &Packet, cx: &mut Context<'_>) -> bool {
         let discarding = self.cold.watchdog.discarding;
+        if discarding.is_empty() || !storm_handler(cx).discards_arrivals() {
+            return false;
+        }
         if packet.is_urgent() {
             return !discarding.and(packet.watched()).is_empty();
         }
@@ -527,6 +576,7 @@ impl Port {
             self.record_step(WatchdogStep::Restore, priority, cx.now, cx);
             self.cold.watchdog.discarding.remove(priority);
             self.cold.watchdog.ignoring.remove(priority);
+            self.set_pfc_off(priority, false);
             self.update_blocked();
         }
     }
@@ -560,12 +610,20 @@ impl Port {
     pub(super) fn on_alive(&mut self, timers: &mut TimerQueue<PfcTimer>, cx: &mut Context<'_>) {
         self.cold.watchdog.answer_by = None;
         self.cold.watchdog.keepalives_stopped_at = None;
+        for priority in self.cold.watchdog.given_up.iter() {
+            self.take_back(priority, cx);
+            self.begin_pause(priority, timers, cx);
+        }
         if std::mem::take(&mut self.cold.health.is_cut_off) {
-            self.record_step(WatchdogStep::Restore, Priority::default(), cx.now, cx);
+            self.record_step(WatchdogStep::Restore, self.cold.watchdog.cut_off_for, cx.now, cx);
             self.update_blocked();
             for priority in self.cold.pfc.paused_by_peer.iter() {
                 self.begin_pause(priority, timers, cx);
             }
         }
     }
+}
+
+fn storm_handler(cx: &Context<'_>) -> StormHandler {
+    StormHandler::of(cx.fabric.switch_settings(cx.node).preset.as_deref())
 }

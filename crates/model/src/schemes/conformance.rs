@@ -159,6 +159,7 @@ impl Qp {
         let newly_acked = (self.path.packet * echo.packets).min(self.sent - self.acked);
         self.acked += newly_acked;
         self.signal(CcEvent::Ack(&Ack {
+            host_time: Duration::ZERO,
             acked: self.acked,
             newly_acked,
             sent: self.sent,

@@ -16,6 +16,8 @@ use crate::units::{Bytes, Duration, Rate, Time};
 const CNP_CUTS: f64 = 2.0;
 /// A very long round trip after a loss cuts this many times as much.
 const LOSS_CUTS: f64 = 5.0;
+/// The example's `INITIAL_MIN_RTT`. It is meant to be above every unloaded round trip.
+const USUAL_INITIAL_MIN_RTT: Duration = Duration::from_micros(200);
 /// The wait for an answer doubles at most so often. The limit only prevents overflow.
 const MAX_DOUBLINGS: u32 = 16;
 
@@ -36,8 +38,9 @@ pub struct DocaRtt {
     pub initial_share: f64,
     /// `MIN_RATE`: the lowest share of the line rate.
     pub min_share: f64,
-    /// `INITIAL_MIN_RTT`: what stands for the shortest round trip until a shorter one is measured.
-    pub initial_min_rtt: Duration,
+    /// `INITIAL_MIN_RTT`: what stands for the shortest round trip until a shorter one is measured. Unset, it is the
+    /// example's 200 µs, or the queue pair's base round trip if that is longer.
+    pub initial_min_rtt: Option<Duration>,
     /// The shortest round trip is forgotten on about one in this many answers. Unset, it never is.
     pub forget_every: Option<u32>,
     /// `ABORT_TIME`: an unanswered probe is repeated after this time, which doubles with each repeat.
@@ -55,7 +58,7 @@ impl Default for DocaRtt {
             max_rtt: Duration::from_micros(150),
             initial_share: 1.0,
             min_share: 1.0 / 16_384.0,
-            initial_min_rtt: Duration::from_micros(200),
+            initial_min_rtt: None,
             forget_every: Some(256),
             probe_timeout: Duration::from_micros(300),
             cnp_interval: Duration::from_micros(4),
@@ -89,6 +92,21 @@ enum Probe {
 }
 
 impl DocaRtt {
+    fn initial_min_rtt(&self, base_rtt: Duration) -> Duration {
+        self.initial_min_rtt.unwrap_or(USUAL_INITIAL_MIN_RTT.max(base_rtt))
+    }
+
+    /// Returns the parameters, with their values, that make every answer cut the rate on an empty path. A probe
+    /// takes `rtt` there, and the QP has been told `base_rtt`.
+    pub(crate) fn keys_too_low_for(&self, rtt: Duration, base_rtt: Duration) -> Vec<(&'static str, Duration)> {
+        let initial = self.initial_min_rtt(base_rtt);
+        let keys = [
+            (rtt >= self.max_rtt).then_some(("max_rtt", self.max_rtt)),
+            (rtt > initial + self.delay_threshold).then_some(("initial_min_rtt", initial)),
+        ];
+        keys.into_iter().flatten().collect()
+    }
+
     /// Returns how many times `decrease` an answer takes from the rate, and forgets the signal that it acts on.
     fn cuts(&self, state: &mut State, rtt: Duration) -> Option<f64> {
         let is_very_long = rtt >= self.max_rtt;
@@ -163,7 +181,7 @@ impl Scheme for DocaRtt {
     fn start(&self, path: &Path) -> State {
         State {
             rate: path.line_rate * self.initial_share,
-            min_rtt: self.initial_min_rtt,
+            min_rtt: self.initial_min_rtt(path.base_rtt),
             last_rtt: Duration::ZERO,
             probe: Probe::Wanted,
             timeouts: 0,
@@ -199,7 +217,7 @@ impl Scheme for DocaRtt {
     fn on_rtt(&self, state: &mut State, path: &Path, now: Time, rtt: Duration) {
         // The example has no random numbers, and takes the low bits of its clock for them.
         if self.forget_every.is_some_and(|every| now.as_nanos().is_multiple_of(every.into())) {
-            state.min_rtt = self.initial_min_rtt;
+            state.min_rtt = self.initial_min_rtt(path.base_rtt);
         }
         let rate = match self.cuts(state, rtt) {
             Some(cuts) => state.rate * (1.0 - cuts * self.decrease),

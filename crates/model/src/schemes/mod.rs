@@ -166,6 +166,9 @@ pub struct Ack<'a> {
     pub is_marked: bool,
     /// The time from the packet's first bit leaving to the ACK's arrival, in whole nanoseconds.
     pub rtt: Duration,
+    /// The part of `rtt` in which a slow receiver took this packet in, without its wait behind others. It is zero
+    /// unless the scheme asks for it; see [`Needs::host_time`].
+    pub host_time: Duration,
     /// How many switches the ACK crossed.
     pub hops: u8,
     /// The in-band telemetry (INT) that switches wrote in the packet, if the scheme asked for it.
@@ -236,6 +239,8 @@ pub struct Needs {
     /// How much one ACK covers on the NICs that run this scheme, which applies if `nic.ack_every` is
     /// "auto". Unset, the scheme needs an ACK for every packet.
     pub ack_every: Option<AckEvery>,
+    /// Whether a slow receiver says in each ACK how long it took for the packet itself.
+    pub host_time: bool,
     /// If set, senders request credit and receivers grant it.
     pub granting: Option<GrantConfig>,
     /// Whether every data packet collects in-band telemetry (INT), which its ACK echoes.

@@ -2,12 +2,13 @@
 //!
 //! The window grows while the round trip is under a target, and shrinks by how far it is over. A
 //! window under one packet becomes a gap between packets. The paper's second window, which follows
-//! delay inside hosts, is left out, so a slow receiver's delay counts as the fabric's.
+//! delay inside hosts, is left out, so a packet's wait behind others at a slow receiver counts as the fabric's
+//! delay. The receiver's time for the packet itself does not, since no window could shorten it.
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{Ack, Path, Scheme, SendLimits, Trim, Tunable, Variables};
+use super::{Ack, Needs, Path, Scheme, SendLimits, Trim, Tunable, Variables};
 use crate::hardware::{Evidence, Need};
 use crate::invalid::{Invalid, require, require_fraction};
 use crate::units::{Duration, Rate, Time};
@@ -153,6 +154,10 @@ impl Scheme for Swift {
         require_fraction(self.max_decrease, "max_decrease")
     }
 
+    fn needs(&self, _: Duration) -> Needs {
+        Needs { host_time: true, ..Needs::default() }
+    }
+
     fn start(&self, path: &Path) -> State {
         let window = self.bounded(packets_in(path.base_rtt, path), path);
         State { window, rtt: path.base_rtt, last_cut: None, losses: 0, target: None }
@@ -163,12 +168,13 @@ impl Scheme for Swift {
         state.losses = 0;
         let target = self.target(state.window, ack.hops, path);
         state.target = Some(target);
-        if state.rtt < target {
+        let delay = state.rtt.saturating_sub(ack.host_time);
+        if delay < target {
             let acked = ack.newly_acked.as_f64() / path.packet.as_f64();
             let gain = self.additive_increase * acked / state.window.max(1.0);
             state.window = self.bounded(state.window + gain, path);
         } else {
-            let excess = (state.rtt - target).ratio(state.rtt);
+            let excess = (delay - target).ratio(delay);
             self.cut(state, path, now, 1.0 - self.decrease_gain * excess);
         }
     }

@@ -11,13 +11,14 @@ use crate::units::{Bytes, Duration};
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct CbfcSettings {
-    /// Whether links use credits. `[pfc]` and the switches' PFC thresholds, reserves and headroom then have no effect.
+    /// Whether links use credits. The switches' PFC thresholds, reserves and headroom then have no effect, and
+    /// `[pfc]` applies only to the watchdog.
     // Off by default, because few switches and NICs have it. Turn it on to compare it with PFC. On Kestrel
     // the deepest queue fell from 44 to 15 MB, but reads took a third longer or more. See
     // journal/1422-credit-based-flow-control.md.
     pub enabled: bool,
     /// How many credits each lossless priority of each port has. Unset, a switch gives each what automatic
-    /// headroom would take, and an equal part of three quarters of the rest of its buffer. A NIC gives
+    /// headroom would take with the default `pfc.reaction`, and an equal part of three quarters of the rest of its buffer. A NIC gives
     /// `nic.receive_buffer` in place of that part.
     pub credits: Option<u32>,
     /// The bytes that one credit pays for. A credit that is smaller than `switch.cell` wastes buffer, because a
@@ -57,6 +58,13 @@ impl CbfcSettings {
     pub fn cost(&self, frame: Bytes) -> u64 {
         let counted = frame.0.saturating_add_signed(self.packet_overhead.into());
         counted.div_ceil(self.credit_size.0).max(1)
+    }
+
+    /// Returns the largest frame that costs at most so many `credits`.
+    pub(crate) fn largest_frame_for(&self, credits: u64) -> Bytes {
+        Bytes(
+            (credits * self.credit_size.0).saturating_add_signed(-i64::from(self.packet_overhead)),
+        )
     }
 
     pub(super) fn validate(&self) -> Result<(), Invalid> {

@@ -43,17 +43,18 @@ impl Switch {
         }
         self.check_counters(fabric, id)?;
         if depth == CheckDepth::Full {
-            self.check_laziness()?;
+            self.check_laziness(fabric)?;
         }
         Ok(())
     }
 
     /// Checks that the ports' wakes are timed if the order of their departures matters.
-    fn check_laziness(&self) -> Checked {
+    fn check_laziness(&self, fabric: &Fabric) -> Checked {
         let pausing =
             |link: &Port| PrioritySet::ALL.iter().filter(|&it| link.is_pausing(it)).count();
         invariant!(
-            self.links().map(pausing).sum::<usize>() + usize::from(self.has_cbfc)
+            self.links().map(pausing).sum::<usize>()
+                + usize::from(self.has_cbfc || fabric.takes_general_paths)
                 == self.pausing_pgs as usize,
             "it is wrong about how many of its PGs are pausing"
         );

@@ -93,8 +93,8 @@ pub(crate) struct Switch {
     path_log: Option<Box<PathLog>>,
     xoff_log: xoff_log::XoffLog,
     schedule: Schedule,
-    /// How many PGs are pausing their peers, and one more under CBFC. Unless it is zero, a departure may have to
-    /// tell a peer.
+    /// How many PGs are pausing their peers, and one more if wakes are always timed, as under CBFC. Unless it is zero,
+    /// a departure may have to tell a peer.
     pausing_pgs: u32,
     has_cbfc: bool,
     pfc_timers: TimerQueue<PfcTimer>,
@@ -132,7 +132,8 @@ impl Switch {
         let key = crate::ecmp::key_of(id, fabric.seed);
         let (mut schedule, has_cbfc) =
             (Schedule::new(attachments.len()), fabric.settings.uses_cbfc());
-        if has_cbfc {
+        let is_always_timed = has_cbfc || fabric.takes_general_paths;
+        if is_always_timed {
             schedule.make_timed(&[], Time::ZERO);
         }
         let changes = fault::changes(&fabric.faults, id, &fabric.topology);
@@ -148,7 +149,7 @@ impl Switch {
             path_log: PathLog::new(fabric, id),
             xoff_log: xoff_log::XoffLog::default(),
             schedule,
-            pausing_pgs: has_cbfc.into(),
+            pausing_pgs: is_always_timed.into(),
             has_cbfc,
             pfc_timers: TimerQueue::default(),
             rare_timer: changes.next_time(),

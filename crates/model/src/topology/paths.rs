@@ -42,6 +42,11 @@ pub struct Paths<'a> {
 }
 
 impl<'a> Paths<'a> {
+    /// Returns the topology whose paths these are.
+    pub(crate) fn topology(&self) -> &'a Topology {
+        self.topology
+    }
+
     /// Creates an empty cache of paths.
     pub fn new(topology: &'a Topology) -> Self {
         let count = topology.routing_nodes.len();

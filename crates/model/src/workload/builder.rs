@@ -59,11 +59,11 @@ impl<'a> WorkloadBuilder<'a> {
 
     /// Builds the workload of `node`. A switch's workload is empty.
     pub fn workload(&self, node: NodeId) -> Workload {
+        let downtime = Downtime::of(node, self.faults);
         let mut workload = Workload {
-            schedule: Some(self.schedule(node)).filter(|it| !it.is_done()).map(Box::new),
+            schedule: Some(self.schedule(node, &downtime)).filter(|it| !it.is_done()).map(Box::new),
             ..Workload::empty(node, self.topology)
         };
-        let downtime = Downtime::of(node, self.faults);
         for &(load, position) in &self.memberships[node.index()] {
             workload.join(
                 &self.loads[load],
@@ -77,13 +77,14 @@ impl<'a> WorkloadBuilder<'a> {
         workload
     }
 
-    fn schedule(&self, node: NodeId) -> FlowSchedule {
+    fn schedule(&self, node: NodeId, downtime: &Downtime) -> FlowSchedule {
         let Self { flows, steps, .. } = *self;
         let indexes = [self.flow_index, &self.step_index];
         let [own_flows, own_steps] = indexes.map(|index| index.entries_of(node));
         let entries = own_flows.positions.len() + own_steps.positions.len();
         let mut schedule =
             FlowSchedule::with_capacity(entries, own_flows.dependencies + own_steps.dependencies);
+        schedule.downtime = downtime.clone();
         for (place, &position) in own_flows.positions.iter().enumerate() {
             if let Some(&[soon, .., later]) = own_flows.positions[place..].get(AHEAD..=2 * AHEAD) {
                 self.flow_index.prefetch(soon, later);

@@ -40,4 +40,10 @@ impl Downtime {
         }
         Some(end)
     }
+
+    /// Does as [`Self::end_of_computation`], but ignores all faults if the host never returns. Such a host must
+    /// still post its messages, so that they fail and the run ends.
+    pub fn end_or_nominal(&self, start: Time, duration: Duration) -> Time {
+        self.end_of_computation(start, duration).unwrap_or(start + duration)
+    }
 }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::downtime::Downtime;
 use super::list_arena::{ListArena, ListHead};
 use super::step::HostResources;
 use super::{Action, CompletionStatus, Dependency, Message, ReadyMessage, StepId};
@@ -29,6 +30,8 @@ pub(super) struct FlowSchedule {
     other_waiters: ListArena<u32>,
     starts: TimerQueue<u32>,
     resources: HostResources,
+    /// When the host makes no progress on the time of a step.
+    pub downtime: Downtime,
     /// Completed steps, each with a host that has not yet been told of it.
     pub completed_steps: Vec<(NodeId, StepId, CompletionStatus)>,
 }
@@ -137,7 +140,7 @@ impl FlowSchedule {
         match std::mem::replace(action, Action::Nothing) {
             Action::Nothing => true,
             Action::Occupy { processor, time } => {
-                let begin = self.resources.occupy(now, processor, time);
+                let begin = self.resources.occupy(now, processor, time, &self.downtime);
                 self.starts.add(begin, number);
                 false
             }
@@ -177,7 +180,15 @@ impl FlowSchedule {
         entry.status = entry.status.max(status);
         entry.unresolved -= 1;
         if entry.unresolved == 0 {
-            self.starts.add(now + entry.delay, number);
+            let end = match entry.task {
+                Task::Send(_) => Some(now + entry.delay),
+                Task::Step(..) => self.downtime.end_of_computation(now, entry.delay),
+            };
+            // The run must end even if the host never returns, so the computation then fails.
+            if end.is_none() {
+                entry.status = CompletionStatus::Failed;
+            }
+            self.starts.add(end.unwrap_or(now + entry.delay), number);
         }
     }
 

@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::downtime::Downtime;
 use crate::ids::NodeId;
 use crate::message::{CompletionStatus, Dependency};
 use crate::units::{Duration, Time};
@@ -25,7 +26,7 @@ pub struct Step {
     /// The dependencies that must be resolved first.
     pub after: DependencyList,
     /// The delay before the step starts, counted from its last dependency, or from the start of the
-    /// run if it has none.
+    /// run if it has none. After a dependency it is a computation, which stops while the host is down.
     pub delay: Duration,
     /// What the step does when it starts.
     pub action: Action,
@@ -95,12 +96,18 @@ fn oldest<T: Copy>(entries: &ByPattern<T>, pattern: MatchKey) -> Option<(u64, T)
 }
 
 impl HostResources {
-    /// Reserves `processor` for `time`, as early as possible, and returns when the reservation
-    /// begins.
-    pub fn occupy(&mut self, now: Time, processor: u32, time: Duration) -> Time {
+    /// Reserves `processor` for `time` outside the host's `downtime`, as early as possible, and returns when the
+    /// reservation begins.
+    pub fn occupy(
+        &mut self,
+        now: Time,
+        processor: u32,
+        time: Duration,
+        downtime: &Downtime,
+    ) -> Time {
         let free_at = self.free_at.entry(processor).or_insert(now);
         let begin = now.max(*free_at);
-        *free_at = begin + time;
+        *free_at = downtime.end_or_nominal(begin, time);
         begin
     }
 

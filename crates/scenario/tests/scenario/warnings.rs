@@ -87,6 +87,19 @@ fn a_path_that_doca_rtt_always_takes_for_congested() {
 }
 
 #[test]
+fn each_parameter_of_doca_rtt_that_is_too_low_is_named() {
+    let with =
+        |sets: &[&str]| warnings(&[&["schemes=['doca-rtt']", "switch.buffer=1GB"], sets].concat());
+    let (long, raised) = ("topology.delay=200us", "scheme.doca-rtt.max_rtt=5ms");
+    assert_eq!(with(&[long, raised]), "");
+    let words = with(&[long, raised, "scheme.doca-rtt.initial_min_rtt=200us"]);
+    assert!(words.ends_with("raise `scheme.doca-rtt.initial_min_rtt`"), "{words}");
+    let slow = "nic.slow_receivers=[{ hosts = '0', rate = '200Mbps' }]";
+    assert!(with(&[slow]).contains("`max_rtt` (150us) is too low"));
+    assert!(!with(&[slow, raised]).contains("lowest rate"));
+}
+
+#[test]
 fn the_settings_of_a_mechanism_that_is_not_turned_on() {
     assert_warns(&["cbfc.credits=100"], "until you set `cbfc.enabled = true`");
     assert_warns(&["switch.fast_cnp.delay=3us"], "`switch.fast_cnp.enabled = true`");

@@ -51,6 +51,10 @@ pub(crate) fn judge(
         verdict.notes.push(format!("{problem} That is so for {}.", names.unwrap_or_default()));
     }
     differences::note_differences(variants, &mut verdict.notes);
+    let out_of_range = given_fabrics(variants).into_iter().filter_map(|(label, fabric)| {
+        Some(format!("Under {label}, {}.", fabric.parameter_out_of_range(label)?))
+    });
+    verdict.notes.splice(..0, out_of_range);
     verdict.assumptions = assumptions(&given_fabrics(variants));
     let passing = verdict
         .passing()

@@ -334,3 +334,42 @@ fn a_fabric_that_cannot_be_copied_reports_the_cycles_that_a_probe_or_a_release_b
         assert_eq!(Vec::from_iter(found), expected.map_or(vec![], |it| vec![it; 7]));
     }
 }
+
+#[test]
+fn a_fault_of_any_kind_that_comes_after_a_deadlock_leaves_its_report_as_it_is() {
+    let job = "ranks = '12-15', iterations = 20, compute.forward = '100us', \
+               model = { parameters = 1e5, layers = 2, hidden = 64, sequence = 64 }";
+    let first_deadlock = |later: &str| {
+        let cut = "{ kind = 'link_down', a = 16, b = 21, at = '10us' }";
+        let setup = looping_clos().load("jobs", job).set("faults", format!("[{cut}, {later}]"));
+        let results = setup.run();
+        assert_eq!(results.summary().reason, None, "{:?}", results.summary().diagnosis);
+        let rows = results.rows::<WatchdogRow>().into_iter();
+        let mut deadlocks = rows.filter(|it| it.incident == Incident::Deadlock);
+        deadlocks.next().map(|it| (it.at_ns, it.node, it.port))
+    };
+    let expected = first_deadlock("");
+    assert_within(expected.unwrap().0, ..3_500_000);
+    for fault in [
+        "kind = 'crash', a = 12",
+        "kind = 'freeze', a = 12",
+        "kind = 'slow_receiver', a = 12, rate = '1Gbps', for = '1ms'",
+        "kind = 'slow_sender', a = 12, rate = '1Gbps', for = '1ms'",
+        "kind = 'slow_link', a = 17, b = 21, rate = '10Gbps', for = '1ms'",
+        "kind = 'bit_errors', a = 17, b = 21, ber = 1e-3, for = '1ms'",
+    ] {
+        assert_eq!(first_deadlock(&format!("{{ {fault}, at = '3500us' }}")), expected, "{fault}");
+    }
+}
+
+#[test]
+fn a_cycle_that_only_the_lossless_watchdogs_releases_have_closed_is_no_deadlock() {
+    let mut cycles = 0;
+    for latency in ["695ns", "700ns", "705ns"] {
+        let setup = Setup::new(include_str!("released-ring.toml")).set("switch.latency", latency);
+        let watchdog = setup.run().summary().watchdog;
+        assert_eq!(watchdog.deadlocks > 0, locks_unwatched(&setup), "{latency}");
+        cycles += u64::from(watchdog.deadlocks == 0 && watchdog.escapes > 0);
+    }
+    assert!(cycles > 0 || crate::PROFILE.is_some());
+}

@@ -576,6 +576,7 @@ impl QueuePair {
                     coalesced: reply.coalesced,
                     is_marked: reply.is_marked,
                     rtt,
+                    host_time: reply.ext.as_ref().map_or(Duration::ZERO, |it| it.host_time),
                     hops: Packet::INITIAL_TTL - reply.ttl,
                     telemetry: reply.telemetry.as_deref(),
                 };

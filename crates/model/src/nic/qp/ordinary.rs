@@ -39,8 +39,9 @@ impl QueuePair {
                 && self.scoreboard.as_ref().is_some_and(|it| !it.has_lost() && !it.is_probing())
                 && self.sprayer.as_ref().is_none_or(|it| it.is_at_ease() && !it.suspects_a_port)
         };
-        let is_ordinary =
-            self.backoff_until <= cx.now && (!self.has_options || has_usual_options());
+        let is_ordinary = self.backoff_until <= cx.now
+            && !cx.fabric.takes_general_paths
+            && (!self.has_options || has_usual_options());
         let bytes =
             if is_ordinary { self.send_queue.ordinary_bytes(cx.fabric) } else { Bytes::ZERO };
         self.plan.begin(bytes);

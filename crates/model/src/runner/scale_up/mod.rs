@@ -103,6 +103,7 @@ impl ScaleUpLink {
         };
         for fault in fabric.faults.iter().filter(|it| fabric.topology.share_domain(host, it.node)) {
             let begin = match fault.kind {
+                _ if fault.from == Time::NEVER => continue,
                 FaultKind::Crash => OutageChange::Crash,
                 FaultKind::Freeze | FaultKind::Isolate => OutageChange::Begin,
                 _ => continue,

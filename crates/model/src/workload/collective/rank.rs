@@ -31,7 +31,7 @@ impl Rank {
             owner,
             rank,
             iteration: 0,
-            begins_at: job.start + job.stragglers.lateness(rank, 0),
+            begins_at: downtime.end_or_nominal(job.start, job.stragglers.lateness(rank, 0)),
             early: Vec::new(),
             status: CompletionStatus::Succeeded,
             downtime,
@@ -130,10 +130,8 @@ impl Rank {
 
     fn schedule_next_iteration(&mut self, now: Time, job: &Collective) {
         if !self.is_done(job) {
-            // A host that never returns still posts its messages, so that they fail and the run ends.
-            let computed = self.downtime.end_of_computation(now, job.compute);
-            self.begins_at = computed.unwrap_or(now + job.compute)
-                + job.stragglers.lateness(self.rank, self.iteration);
+            let lateness = job.stragglers.lateness(self.rank, self.iteration);
+            self.begins_at = self.downtime.end_or_nominal(now, job.compute + lateness);
         }
     }
 }

@@ -171,7 +171,8 @@ impl Executor {
             self.iteration = job.iterations;
         } else if self.iteration < job.iterations {
             let lateness = job.stragglers.lateness(self.rank as usize, self.iteration);
-            self.timers.add((earliest + lateness, Timer::BeginIteration));
+            self.timers
+                .add((self.downtime.end_or_nominal(earliest, lateness), Timer::BeginIteration));
         }
     }
 

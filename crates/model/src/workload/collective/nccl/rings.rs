@@ -121,6 +121,11 @@ impl Rings {
         if self.count.is_multiple_of(nics) { nics } else { self.count }
     }
 
+    /// Returns whether the rings use more than one of so many `nics` of a server.
+    pub fn use_several(self, nics: usize) -> bool {
+        self.count > 1 && nics > 1
+    }
+
     /// Returns the ring that `channel` is on.
     pub fn ring_of(self, channel: u32) -> u32 {
         channel % self.count

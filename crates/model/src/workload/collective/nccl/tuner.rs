@@ -18,6 +18,9 @@ const TREE_EFFICIENCY: [[u8; 23]; 3] = [
     [9, 9, 9, 9, 9, 9, 9, 8, 7, 6, 6, 5, 5, 5, 5, 6, 7, 8, 7, 7, 8, 9, 9],
 ];
 
+/// What a step of a ring over the network takes, for each protocol.
+const RING_NETWORK_STEP_NS: [u64; 3] = [2_700, 4_000, 14_000];
+
 /// The share of its bandwidth that a tree keeps if one GPU of a server has to make all its connections.
 const LONE_GPU_EFFICIENCY: f64 = 0.85;
 
@@ -56,6 +59,8 @@ pub(super) struct Tuner<'a> {
     ranks: usize,
     servers: usize,
     rings: Rings,
+    /// Whether all rings visit the GPUs in the same order. They do not if they enter a server by different NICs.
+    has_one_order: bool,
     architecture: GpuArchitecture,
 }
 
@@ -71,7 +76,8 @@ impl<'a> Tuner<'a> {
             _ => GpuArchitecture::Hopper,
         };
         let (ranks, servers) = (communicator.ranks(), communicator.servers());
-        Self { settings, ranks, servers, rings, architecture }
+        let has_one_order = servers == 1 || !rings.use_several(communicator.nics_in_server());
+        Self { settings, ranks, servers, rings, has_one_order, architecture }
     }
 
     /// Returns the algorithm and protocol with the least estimated time, among those that the call and
@@ -155,7 +161,7 @@ impl<'a> Tuner<'a> {
         // With one GPU in each server, no step on NVLink hides a part of the network's latency.
         let network_step = match is_tree || self.servers == self.ranks {
             true => pick([5_000, 8_500, 14_000]),
-            false => pick([2_700, 4_000, 14_000]),
+            false => pick(RING_NETWORK_STEP_NS),
         };
         Latencies { start, scale_up_step, network_step }
     }
@@ -175,7 +181,15 @@ impl<'a> Tuner<'a> {
                 scale_up_step * (ranks / servers - 1) + network_step * servers.ilog2().into();
             (down * 2, bus_bandwidth / 2.0 * f64::from(*tenths) / 10.0)
         } else if call.operation.has_root() {
-            (if servers == 1 { scale_up_step } else { network_step }, bus_bandwidth)
+            let steps = match self.settings.tuner_rules {
+                _ if servers == 1 => scale_up_step,
+                TunerRules::Simplified => network_step,
+                TunerRules::Nccl => {
+                    let count = if self.has_one_order { 1 } else { ranks };
+                    Duration::from_nanos(RING_NETWORK_STEP_NS[protocol as usize]) * count
+                }
+            };
+            (steps, bus_bandwidth)
         } else {
             let phase = scale_up_step * (ranks - servers) + network_step * (servers - 1);
             (phase * phases, bus_bandwidth / call.operation.bus_factor(self.ranks))
