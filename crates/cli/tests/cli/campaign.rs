@@ -15,7 +15,7 @@ use fabric_model::Experiment;
 use fabric_model::workload::LoadKind;
 use fabric_model::workload::job::OpKind;
 use fabric_records::{
-    FaultKind, FaultRow, MessageRow, NodeRow, Outcome, Row, Run, RunWriter, Tier,
+    FaultKind, FaultRow, MessageRow, NodeRow, Outcome, Row, Run, RunWriter, Summary, Tier,
 };
 use fabric_scenario::Scenario;
 
@@ -127,18 +127,34 @@ pub fn run_scenario(
 ) -> (Experiment, Run) {
     let experiment = scenario.build(scheme, scenario.seed()).unwrap();
     let outline = fabric_engine::initial_summary(&experiment, scenario.name(), scheme);
+    let run = run_with_outline(test_dir, &experiment, outline, name);
+    (experiment, run)
+}
+
+/// Does as [`run_scenario`] for an `experiment` that has been built.
+pub fn run_experiment(test_dir: &TestDir, experiment: &Experiment, name: &str) -> Run {
+    let outline = fabric_engine::initial_summary(experiment, name, experiment.fabric.scheme.name());
+    run_with_outline(test_dir, experiment, outline, name)
+}
+
+fn run_with_outline(
+    test_dir: &TestDir,
+    experiment: &Experiment,
+    outline: Summary,
+    name: &str,
+) -> Run {
     let writer = RunWriter::create(&test_dir.path(name), &outline, "").unwrap();
     let (started, should_stop) = (Instant::now(), AtomicBool::new(false));
     let stop_a_hang = |_| should_stop.store(started.elapsed() > PATIENCE, Ordering::Relaxed);
     let control = RunControl { on_progress: &stop_a_hang, should_stop: &should_stop };
     fabric_engine::run(
-        &experiment,
+        experiment,
         &Placement::Threads(1),
         RunOutput { writer, summary: outline },
         &control,
     )
     .unwrap();
-    (experiment, Run::open(&test_dir.path(name)).unwrap())
+    Run::open(&test_dir.path(name)).unwrap()
 }
 
 /// Copies the scenario and its inputs to where they outlive the test.

@@ -32,6 +32,7 @@ mod documents;
 mod earlier_versions;
 mod ecn;
 mod engines;
+mod every_setting;
 mod explain;
 mod hardware;
 mod harness;

@@ -95,7 +95,7 @@ pub fn write_on_rails_with_cbfc(test_dir: &TestDir, seed: u64) -> (Scenario, &'s
     })
 }
 
-fn write_combined_with(
+pub(super) fn write_combined_with(
     test_dir: &TestDir,
     seed: u64,
     schemes: &[&'static str],
@@ -126,7 +126,7 @@ fn redraw(
     draw_more(&mut draft);
 
     // Latencies, cables and slices change what the watchdog and the headroom need.
-    let text = draft.into_text();
+    let text = draft.text();
     let load = |us, kb| load_with_limits(test_dir, &text, us, kb);
     let ample_kb = AMPLE_BUFFER_KB * 4;
     load(10_000, ample_kb).unwrap_or_else(|refusal| panic!("{refusal}"));
@@ -136,19 +136,19 @@ fn redraw(
 }
 
 /// A scenario whose settings are being replaced.
-struct Draft {
-    table: Table,
-    rng: Rng,
+pub(super) struct Draft {
+    pub table: Table,
+    pub rng: Rng,
 }
 
 impl Draft {
-    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+    pub fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
         choices[self.rng.usize(..choices.len())]
     }
 
     /// Returns the table that holds the dotted `key`, and the key's last part.
     fn parent_of<'k>(&mut self, key: &'k str) -> (&mut Table, &'k str) {
-        let (tables, last) = key.rsplit_once('.').expect("the key has a table");
+        let Some((tables, last)) = key.rsplit_once('.') else { return (&mut self.table, key) };
         let parent = tables.split('.').fold(&mut self.table, |table, name| {
             table.entry(name).or_insert(Table::new().into()).as_table_mut().unwrap()
         });
@@ -156,12 +156,12 @@ impl Draft {
     }
 
     /// Sets `key` to a `value` that is written in TOML.
-    fn set(&mut self, key: &str, value: &str) {
+    pub fn set(&mut self, key: &str, value: &str) {
         let (table, name) = self.parent_of(key);
         table.insert(name.to_owned(), value.parse().unwrap());
     }
 
-    fn remove(&mut self, key: &str) -> Option<Value> {
+    pub fn remove(&mut self, key: &str) -> Option<Value> {
         let (table, name) = self.parent_of(key);
         table.remove(name)
     }
@@ -174,14 +174,14 @@ impl Draft {
     }
 
     /// The thresholds are low, so that the small buffers reach them.
-    fn draw_fast_cnp(&mut self) {
+    pub fn draw_fast_cnp(&mut self) {
         self.draw_each(&FAST_CNP);
         self.set("switch.ecn", "{ kmin = '5kB', kmax = '60kB' }");
         self.remove("nic.cnp_priority");
     }
 
     /// Some fabrics get credits for only a few frames, and some have fast CNP too.
-    fn draw_cbfc(&mut self) {
+    pub fn draw_cbfc(&mut self) {
         self.draw_each(&CBFC);
         self.remove("switch.queue_limit");
         self.remove("nic.acks_ignore_pause");
@@ -248,7 +248,7 @@ impl Draft {
     }
 
     /// Writes the settings as dotted keys, so that more of them can be put in front.
-    fn into_text(self) -> String {
+    pub fn text(&self) -> String {
         fn lines(prefix: &str, table: &Table) -> String {
             let line = |(key, value): (&String, &Value)| match value {
                 Value::Table(inner) => lines(&format!("{prefix}{key}."), inner),

@@ -2,6 +2,7 @@
 
 pub mod buffer_settings;
 pub mod combined;
+pub mod everything;
 mod faulty;
 pub mod incasts;
 pub mod odd_devices;
