@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::UNIX_EPOCH;
 
 use fabric_model::units::{Duration, Time};
-use fabric_model::{Census, Experiment, Fabric, Outbox, ProgressCounters};
+use fabric_model::{Census, Experiment, Outbox, ProgressCounters};
 use fabric_records::Summary;
 
 use crate::barrier::{BarrierState, EndReason, QuietPeriods, barrier_interval};
@@ -65,8 +65,7 @@ impl Coordinator<'_> {
             let refused = is_overrun.then(|| bound_check.refusal()).flatten();
             let end = refused.or(barrier.advance(&report, now, quiet_periods));
             let progress = report.progress;
-            is_ending |=
-                now == stop_time && has_load_ended(executor, &experiment.fabric, progress, now)?;
+            is_ending |= now == stop_time && has_load_ended(executor, experiment, progress, now)?;
             let is_cut_short = now == stop_time && !is_ending;
             let end = end.or(is_cut_short.then_some(EndReason::Stopped(Summary::TIME_LIMIT)));
             let end = end.or_else(|| {
@@ -121,7 +120,7 @@ impl Coordinator<'_> {
 /// Returns whether no host has anything left to do `now`, but to hear out of band how a message has ended.
 fn has_load_ended(
     executor: &mut dyn Executor,
-    fabric: &Fabric,
+    Experiment { fabric, .. }: &Experiment,
     progress: ProgressCounters,
     now: Time,
 ) -> Result<bool, Error> {
