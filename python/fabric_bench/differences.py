@@ -18,8 +18,6 @@ if TYPE_CHECKING:
     import pandas as pd
     from typing_extensions import Unpack
 
-    from . import _native
-
 
 class Differences(_Displayed):
     """What differs between two sides. It displays as the command prints it."""
@@ -69,6 +67,7 @@ def compare(
     seeds: int | None = None,
     set: Mapping[str, Any] | None = None,
     out: StrPath | None = None,
+    resume: bool = False,
     progress: bool = True,
     **options: Unpack[Options],
 ) -> Differences:
@@ -79,6 +78,7 @@ def compare(
         after: The same for the other side.
         seeds: How many seeds a scenario runs on. By default those are the other side's, or else five.
         out: The folder for the page, and for the runs of scenarios.
+        resume: Goes on with the interrupted runs in `out`, and keeps those that have ended.
 
     The other arguments are those of `run`, and apply to each side that is a scenario.
 
@@ -86,11 +86,11 @@ def compare(
         InputError: A side or an argument is wrong, or no scheme can be compared.
         IncompleteError: A side has no run that has ended.
     """
-    asked = request(options, schemes=names(schemes) or None, seeds=seeds, set=set)
+    asked = request(options, schemes=names(schemes) or None, seeds=seeds, set=set, resume=resume or None)
 
-    def side(given: Results | Scenario) -> _native.Comparison | dict[str, Any] | Path:
+    def side(given: Results | Scenario) -> bytes | dict[str, Any] | Path:
         if isinstance(given, Results):
-            return given._native
+            return given._native.side()
         if isinstance(given, (str, os.PathLike)) and Path(given).is_dir():
             return Path(given)
         if not isinstance(given, (str, os.PathLike, Mapping)):

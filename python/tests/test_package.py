@@ -516,6 +516,7 @@ def test_a_forked_process_can_call_and_leaves_its_parents_results():
     def work(depth):
         assert [digests(fb.run(INCAST)), digests(fb.sweep(INCAST, QPS))] == expected
         assert all("hpcc" in str(it) and "<html" in it.html() and len(it.table("ports")) for it in inherited)
+        assert list(fb.compare(inherited[0], INCAST, set={"nic.qps": 2}).settings["key"].unique()) == ["nic.qps"]
         if depth > 1:
             in_fork(depth - 1)
         inherited.clear()
@@ -528,6 +529,13 @@ def test_a_forked_process_can_call_and_leaves_its_parents_results():
 
 def test_a_folders_name_need_not_be_utf_8():
     assert len(fb.run(INCAST, out=os.fsdecode(b"\xff")).table("ports")) > 0
+
+
+def test_compare_goes_on_with_the_runs_in_its_folder(tmp_path: Path) -> None:
+    faster = INCAST | {"topology": {"kind": "star", "hosts": 9, "rate": "400Gbps"}}
+    first = fb.compare(INCAST, faster, seeds=2, out=tmp_path)
+    shutil.rmtree(tmp_path / "after")
+    assert fb.compare(INCAST, faster, seeds=2, out=tmp_path, resume=True).data == first.data
 
 
 def test_compare_takes_results_folders_and_scenarios(tmp_path: Path) -> None:

@@ -1,20 +1,25 @@
 //! Compares the runs from before a change with those from after it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt;
 use std::path::{Path, PathBuf};
 
 use fabric_durable::Outputs;
+use fabric_measure::stated_requirements;
+use fabric_records::Summary;
 use fabric_study::stored::StudyKind;
 use fabric_study::{compared_runs, reports};
-use fabric_verdict::before_after::{Differences, Incomparable, Side};
+use fabric_verdict::before_after::{ComparedRun, Differences, Incomparable, Side};
 
-use crate::comparison::latest_comparable;
-use crate::{ComparisonPlan, Error, Options, Result, Results, RunResult, Scenario, SeedCount};
+use crate::comparison::RunsOfSide;
+use crate::{ComparisonPlan, Error, Options, Result, Results, Scenario, SeedCount};
 
 /// Unless the options or a scenario ask for several seeds, scenarios run on this many. Three are the fewest that
 /// can rule out luck, and only for a large change.
 const DEFAULT_SEEDS: u64 = 5;
+
+/// The folders for the runs of each side, if it is a scenario.
+const SIDES: [&str; 2] = ["before", "after"];
 
 const PAGE: &str = "compare.html";
 const JSON: &str = "compare.json";
@@ -27,6 +32,8 @@ pub enum Operand<'a> {
     Folder(&'a Path),
     /// Results that are at hand.
     Results(&'a Results),
+    /// The [same](Results::side), which may have come from another process.
+    Side(&'a Side),
     /// A scenario, which is run first.
     Scenario(&'a Scenario),
 }
@@ -81,7 +88,12 @@ pub fn compare<'a, 'b>(
     let outputs = options.out.as_deref().map(|dir| Outputs::new(dir, "compare"));
     outputs.as_ref().map(|it| it.check(&[PAGE, JSON])).transpose()?;
     let mut notes = Vec::new();
-    let known = [read(operands[0], &mut notes)?, read(operands[1], &mut notes)?];
+    let is_run = |side: usize| matches!(operands[side], Operand::Scenario(_));
+    let made_here =
+        (0..2).filter(|&it| is_run(it)).map(|it| Some(options.out.as_ref()?.join(SIDES[it])));
+    let made_here = Vec::from_iter(made_here.flatten());
+    let known =
+        [read(operands[0], &made_here, &mut notes)?, read(operands[1], &made_here, &mut notes)?];
     let [before, after] = simulate_the_rest(operands, known, options)?;
     let mut differences = Differences::of(&before, &after).map_err(refusal)?;
     differences.notes.splice(..0, notes);
@@ -101,12 +113,32 @@ fn refusal(why: Incomparable) -> Error {
     }
 }
 
-/// Reads an `operand` that needs no simulation, and adds to the `notes`.
-fn read(operand: Operand<'_>, notes: &mut Vec<String>) -> Result<Option<Side>> {
+/// A side that needs no simulation.
+struct Known {
+    side: Side,
+    /// The folder of some run of each scheme, where that is at hand.
+    folders: HashMap<String, PathBuf>,
+}
+
+/// Reads an `operand` that needs no simulation, and adds to the `notes`. The command's own runs go in the folders `made_here`.
+fn read(
+    operand: Operand<'_>,
+    made_here: &[PathBuf],
+    notes: &mut Vec<String>,
+) -> Result<Option<Known>> {
     let dir = match operand {
         Operand::Folder(dir) => dir,
         Operand::Results(results) => {
-            return side_of(results, results.dir().display().to_string()).map(Some);
+            let folders = results.runs().iter().map(|it| (it.scheme().into(), it.dir().into()));
+            return Ok(Some(Known { side: results.side(), folders: folders.collect() }));
+        }
+        Operand::Side(side) => {
+            let folder = |run: &ComparedRun| {
+                let Summary { scheme, seed, .. } = &run.summary;
+                (scheme.clone(), Path::new(&side.name).join(scheme).join(format!("seed-{seed}")))
+            };
+            let folders = side.runs.iter().map(folder).collect();
+            return Ok(Some(Known { side: side.clone(), folders }));
         }
         Operand::Scenario(_) => return Ok(None),
     };
@@ -117,27 +149,65 @@ fn read(operand: Operand<'_>, notes: &mut Vec<String>) -> Result<Option<Side>> {
              the folder of one run or one design below it"
         )));
     }
-    let (runs, left_out) = latest_comparable(dir)?;
+    let RunsOfSide { runs, judged_by, left_out } = RunsOfSide::of(dir, made_here)?;
     if left_out > 0 {
         notes.push(format!(
             "Only the latest runs in {name} are compared. Those with other inputs, another build or \
              a repeated seed are left out: {left_out}."
         ));
     }
-    Ok(Some(Side { name, runs: compared_runs(&runs).map_err(Error::of_records)? }))
+    let folders = runs.iter().map(|it| (it.summary.scheme.clone(), it.dir.clone())).collect();
+    let mut runs = compared_runs(&runs).map_err(Error::of_records)?;
+    if let Some(requirements) = stated_requirements(&judged_by).map_err(Error::of_records)? {
+        runs.iter_mut().for_each(|run| run.requirements.clone_from(&requirements));
+    }
+    Ok(Some(Known { side: Side { name, runs }, folders }))
 }
 
-fn side_of(results: &Results, name: String) -> Result<Side> {
-    Ok(Side { name, runs: results.runs().iter().map(RunResult::compared).collect::<Result<_>>()? })
+/// Returns the `scenario` under the schemes of a `known` side, unless its schemes were asked for by name.
+///
+/// A label that means nothing to the scenario, such as a plug-in's, keeps the module and parameters that its runs had.
+fn under_schemes_of(scenario: &Scenario, known: &Known) -> Scenario {
+    if scenario.has_chosen_schemes() {
+        return scenario.clone();
+    }
+    let (mut builder, mut labels) = (scenario.to_builder(), Vec::new());
+    for (label, run) in
+        BTreeMap::from_iter(known.side.runs.iter().map(|it| (&it.summary.scheme, it)))
+    {
+        let as_it_was = || {
+            let mut table = run.settings.as_ref()?.scheme()?.clone();
+            let base = table.get("base")?.as_str()?.split(' ').next()?;
+            let module = std::path::absolute(known.folders.get(label)?.join(base)).ok()?;
+            if module.is_file() {
+                table.insert("base".into(), module.to_str()?.into());
+            }
+            builder.clone().set_value(&format!("scheme.{label}"), &serde_json::json!(table)).ok()
+        };
+        let mut choices = [Some(builder.clone()), as_it_was()].into_iter().flatten();
+        if let Some(found) = choices.find(|it| it.clone().schemes([label]).load().is_ok()) {
+            builder = found;
+            labels.push(label.clone());
+        }
+    }
+    builder.schemes(labels).load().unwrap_or_else(|_| scenario.clone())
 }
 
 /// Runs the `operands` that are not `known`. Both are checked before either is begun.
 fn simulate_the_rest(
     operands: [Operand<'_>; 2],
-    known: [Option<Side>; 2],
+    known: [Option<Known>; 2],
     options: &Options,
 ) -> Result<[Side; 2]> {
     let scenarios = operands.map(|it| if let Operand::Scenario(it) = it { Some(it) } else { None });
+    let other = known.iter().flatten().next();
+    let scenarios = scenarios.map(|it| {
+        it.map(|scenario| {
+            other.map_or_else(|| scenario.clone(), |it| under_schemes_of(scenario, it))
+        })
+    });
+    let (scenarios, known) =
+        (scenarios.each_ref().map(Option::as_ref), known.map(|it| Some(it?.side)));
     let seeds = with_seeds(options, scenarios, known.iter().flatten().next())?;
     let labels = |side: usize| match (scenarios[side], &known[side]) {
         (Some(scenario), _) => BTreeSet::from_iter(scenario.schemes().iter().cloned()),
@@ -163,7 +233,7 @@ fn simulate_the_rest(
         });
         Ok(Some((plans.collect::<Result<Vec<_>>>()?, format!("{} ({name})", scenario.name()))))
     };
-    let plans = [plan(0, "before")?, plan(1, "after")?];
+    let plans = [plan(0, SIDES[0])?, plan(1, SIDES[1])?];
     let mut sides = known.into_iter().zip(plans).map(|(known, plans)| -> Result<Side> {
         let Some((plans, name)) = plans else {
             return Ok(known.expect("only a scenario is not read"));
@@ -175,9 +245,9 @@ fn simulate_the_rest(
             let results = simulated.judge_unless(options.cancellation.stop_flag())?;
             // The results of a kept folder include its earlier runs.
             if options.out.is_some() {
-                side = side_of(&results, results.dir().display().to_string())?;
+                side = results.side();
             } else {
-                side.runs.extend(side_of(&results, String::new())?.runs);
+                side.runs.extend(results.side().runs);
             }
         }
         Ok(side)

@@ -60,6 +60,11 @@ impl Scenario {
         self.to_builder().schemes(schemes).load()
     }
 
+    /// Whether its schemes were asked for in place of its own list.
+    pub(crate) fn has_chosen_schemes(&self) -> bool {
+        !self.source.request.schemes.is_empty()
+    }
+
     /// What reports call the scenario.
     pub fn name(&self) -> &str {
         self.loaded.name()

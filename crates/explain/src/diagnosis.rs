@@ -7,6 +7,7 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_measure::Figure;
 use fabric_scenario::Requirement;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 /// A reason why a requirement is missed. The same values label the measured waits, each of which is
@@ -62,6 +63,17 @@ pub enum Cause {
     OddSwitch,
 }
 
+impl Cause {
+    /// Whether it is something wrong with the fabric or its hosts, and not a part of how a sound fabric shares its links.
+    pub(crate) fn is_defect(self) -> bool {
+        use Cause::*;
+        matches!(
+            self,
+            Fault | Headroom | OddSwitch | EarlyTimeouts | SlowReceiver | Straggler | Reordering
+        )
+    }
+}
+
 /// The requirements that one run missed, each with the reason.
 pub type Diagnoses = Vec<(Requirement, Diagnosis)>;
 
@@ -105,6 +117,19 @@ impl Diagnosis {
     /// For a requirement about which the records say nothing, for this `reason`.
     pub fn unknown(reason: &str) -> Self {
         Self { evidence: reason.to_owned(), ..Self::default() }
+    }
+
+    /// Adds the diagnosis of the `next` load that misses the same `requirement`. The waits stay those of the first.
+    pub(crate) fn joined(mut self, next: Self, requirement: &Requirement) -> Self {
+        self.causes =
+            self.causes.into_iter().chain(next.causes).unique_by(|&it| it as u8).collect();
+        self.cause = self.causes.first().copied().unwrap_or_default();
+        self.needs_reruns |= next.needs_reruns;
+        self.evidence = format!("{} {}", self.evidence, next.evidence);
+        let margin = |bound: &Bound| requirement.margin(bound.figure.0);
+        let bounds = self.best_possible.into_iter().chain(next.best_possible);
+        self.best_possible = bounds.min_by(|a, b| margin(a).total_cmp(&margin(b)));
+        self
     }
 
     /// All its causes, as in "pauses and path collisions", or "unknown".

@@ -6,7 +6,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use fabric_measure::phrases::{capitalised, listed, listed_briefly};
-use fabric_measure::{Better, Metric, Metrics, Provenances, Requirement, Unit, show};
+use fabric_measure::{Better, Metric, MetricKey, Metrics, Provenances, Requirement, Unit, show};
 use fabric_records::encoding;
 use itertools::Itertools;
 
@@ -14,12 +14,17 @@ use crate::reruns::{Removal, Rerun, RerunFigures, Reruns};
 use crate::waits::Waits;
 use crate::{Bound, Cause, Diagnoses, Diagnosis};
 
-/// A requirement that one run missed, with all that its own records say about that.
+/// A requirement that one run missed, with all that its own records say about that. If several loads miss it,
+/// each has an inquiry of its own.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Inquiry {
     /// What was missed.
     #[borsh(serialize_with = "encoding::write_json", deserialize_with = "encoding::read_json")]
     pub requirement: Requirement,
+    /// If the requirement is on the worst of all loads, the tag of the one by whose figure every rerun is judged.
+    pub(crate) load: Option<String>,
+    /// The name of the job that has the figure, if other jobs have its tag.
+    pub(crate) job: Option<String>,
     /// The run's figure, which is the worst possible if its load never finished.
     pub(crate) figure: f64,
     /// The best possible figure, and the cause that sets it.
@@ -29,6 +34,8 @@ pub struct Inquiry {
     /// The schemes that are tried in place of the run's own.
     #[borsh(deserialize_with = "encoding::read_words")]
     pub(crate) other_schemes: Vec<&'static str>,
+    /// Whether any port of the run was paused, or waited for credit.
+    pub(crate) has_pauses: bool,
     pub(crate) waits: Waits,
 }
 
@@ -61,18 +68,42 @@ struct Trial {
 }
 
 impl Inquiry {
+    /// The requirement on the load that is meant.
+    pub fn judged(&self) -> Requirement {
+        let load = self.load.clone().or_else(|| self.requirement.load.clone());
+        Requirement { load, ..self.requirement.clone() }
+    }
+
     /// The next rerun that is needed, unless these `reruns` settle the causes.
     pub fn next_rerun(&self, reruns: &Reruns) -> Option<Rerun> {
         self.find(reruns, &mut Vec::new()).err()
     }
 
-    /// The [diagnosis](Self::diagnosis) of each of the `inquiries`.
+    /// The causes that the bounds and these `reruns` show, for each requirement that has `inquiries`.
     pub fn diagnoses(inquiries: &[Self], reruns: &Reruns) -> Diagnoses {
-        inquiries.iter().map(|it| (it.requirement.clone(), it.diagnosis(reruns))).collect()
+        let of_requirement = |loads: &[Self]| {
+            let requirement = &loads[0].requirement;
+            let each = loads.iter().map(|inquiry| {
+                let mut diagnosis = inquiry.diagnosis(reruns);
+                if let Some(tag) = inquiry.load.as_ref().filter(|_| loads.len() > 1) {
+                    diagnosis.evidence = format!("For {tag}: {}", diagnosis.evidence);
+                }
+                diagnosis
+            });
+            let mut all =
+                each.reduce(|all, next| all.joined(next, requirement)).unwrap_or_default();
+            if all.needs_reruns {
+                let sought = if all.causes.is_empty() { "the cause" } else { "any further cause" };
+                let hint = format!("`fabric-bench explain RUN --causes` finds {sought} by reruns.");
+                all.evidence = format!("{} {hint}", all.evidence).trim_start().to_owned();
+            }
+            (requirement.clone(), all)
+        };
+        inquiries.chunk_by(|a, b| a.requirement == b.requirement).map(of_requirement).collect()
     }
 
-    /// The causes that the bound and these `reruns` show.
-    pub fn diagnosis(&self, reruns: &Reruns) -> Diagnosis {
+    /// The causes that the bound and these `reruns` show for one load.
+    fn diagnosis(&self, reruns: &Reruns) -> Diagnosis {
         let mut findings = Vec::new();
         let needs_reruns = self.find(reruns, &mut findings).is_err();
         findings.extend(self.proved_by_bound());
@@ -93,11 +124,6 @@ impl Inquiry {
             let cure = "`nic.rto`, and `nccl.rto` for collectives, should be longer than a round trip with its queues.";
             sentences.push(cure.to_owned());
         }
-        if needs_reruns {
-            let sought = if causes.is_empty() { "the cause" } else { "any further cause" };
-            sentences
-                .push(format!("`fabric-bench explain RUN --causes` finds {sought} by reruns."));
-        }
         Diagnosis {
             cause: causes.first().copied().unwrap_or_default(),
             causes,
@@ -117,7 +143,16 @@ impl Inquiry {
             return Ok(());
         }
         let (mut closing, mut meeting) = (None, None);
+        let mut has_tried_mending = false;
         for (cause, rerun) in self.single_removals() {
+            // Another scheme or more buffer may get by with two defects, of which neither alone mends the miss.
+            if !cause.is_defect()
+                && !std::mem::replace(&mut has_tried_mending, true)
+                && let Some(defects) = self.shown_together(reruns)?
+            {
+                findings.extend(closing.into_iter().chain(defects));
+                return Ok(());
+            }
             let Some(trial) = self.trial_alone(reruns, rerun)? else { continue };
             if self.is_met(&trial) {
                 meeting = Some((self.shown_alone(reruns, cause, &trial)?, trial));
@@ -137,7 +172,8 @@ impl Inquiry {
                 return Ok(());
             }
         }
-        let suspects = self.testable_suspects(reruns)?;
+        let harmful = self.harmful_suspects(reruns)?;
+        let suspects = self.testable_suspects(reruns, &harmful)?;
         let Some(clean) = self.clean_trial(reruns, &suspects)? else { return Ok(()) };
         let (mut others, cured) = self.put_back(reruns, &suspects, clean)?;
         if let Some(cause) = met_without {
@@ -148,13 +184,40 @@ impl Inquiry {
             }
         } else if floor.is_none()
             && !self.is_met(&cured)
-            && let Some(clean) = self.clean_trial(reruns, &self.suspects)?
+            && let Some(clean) = self.clean_trial(reruns, &harmful)?
             && !self.is_met(&clean)
         {
             others.extend(self.floor(reruns, &clean)?);
         }
         findings.extend(others);
         Ok(())
+    }
+
+    /// The defects that are causes, if the run has several and meets the limit once all are mended.
+    fn shown_together(&self, reruns: &Reruns) -> Step<Option<Vec<Finding>>> {
+        let mut defects = self.harmful_suspects(reruns)?;
+        defects.retain(|it| it.cause.is_defect() && !it.repairs_drops);
+        if defects.len() < 2 {
+            return Ok(None);
+        }
+        let mended = self.trial(reruns, Rerun { without: removals(&defects), scheme: None })?;
+        let Some(mended) = mended.filter(|it| self.is_met(it)) else { return Ok(None) };
+        Ok(Some(self.put_back(reruns, &defects, mended)?.0))
+    }
+
+    /// The suspects, less any table of `[switch.named]` without which the figure is worse.
+    fn harmful_suspects(&self, reruns: &Reruns) -> Step<Vec<Suspect>> {
+        let mut kept = Vec::new();
+        for suspect in &self.suspects {
+            let rerun = Rerun { without: vec![suspect.removal.clone()], scheme: None };
+            let is_worse = |it: Trial| self.excess(it.figure) > self.excess(self.figure);
+            if suspect.cause != Cause::OddSwitch
+                || !self.trial(reruns, rerun)?.is_some_and(is_worse)
+            {
+                kept.push(suspect.clone());
+            }
+        }
+        Ok(kept)
     }
 
     /// The finding of a `trial` that takes only `cause` away.
@@ -190,17 +253,17 @@ impl Inquiry {
         }))
     }
 
-    /// The suspects, less those whose removal [repairs drops](Suspect::repairs_drops) that remain when
+    /// The `suspects`, less those whose removal [repairs drops](Suspect::repairs_drops) that remain when
     /// all the others are taken away.
-    fn testable_suspects(&self, reruns: &Reruns) -> Step<Vec<Suspect>> {
-        let others = Vec::from_iter(self.suspects.iter().filter(|it| !it.repairs_drops).cloned());
-        if others.is_empty() || others.len() == self.suspects.len() {
+    fn testable_suspects(&self, reruns: &Reruns, suspects: &[Suspect]) -> Step<Vec<Suspect>> {
+        let others = Vec::from_iter(suspects.iter().filter(|it| !it.repairs_drops).cloned());
+        if others.is_empty() || others.len() == suspects.len() {
             return Ok(others);
         }
         let rerun = Rerun { without: removals(&others), scheme: None };
-        let figures = reruns.get(&rerun, &self.requirement).ok_or(rerun)?;
-        let drops = figures.and_then(|(metrics, _)| metrics.get(Metric::Drops));
-        Ok(if drops == Some(0.0) { self.suspects.clone() } else { others })
+        let figures = reruns.get(&rerun, &self.judged()).ok_or(rerun)?;
+        let drops = figures.and_then(|it| it.0.get(Metric::Drops));
+        Ok(if drops == Some(0.0) { suspects.to_vec() } else { others })
     }
 
     /// The trial of a `rerun` that takes one suspect away. If the run's scheme does not allow that, the
@@ -277,7 +340,11 @@ impl Inquiry {
                 Some(removal) => rerun.without.retain(|it| it != removal),
                 None => rerun.scheme = None,
             }
-            let Some(trial) = self.trial(reruns, rerun)? else { continue };
+            let Some(whole) = self.trial(reruns, rerun)? else { continue };
+            // The other jobs of the tag come back with the other loads, and their own misses are no harm to this one.
+            let brings_jobs_back = matches!(removal, Some(Removal::OtherLoads { .. }));
+            let of_job = self.figure_of_job(reruns, &whole.rerun).filter(|_| brings_jobs_back);
+            let trial = Trial { figure: of_job.unwrap_or(whole.figure), ..whole.clone() };
             let remaining = self.excess(before.figure).max(0.0);
             let explains = self.excess(trial.figure) - remaining;
             if (self.is_met(&before) && !self.is_met(&trial)) || explains > remaining {
@@ -296,7 +363,7 @@ impl Inquiry {
                     proof,
                 });
             } else if before.rerun == base.rerun {
-                base = trial;
+                base = whole;
             }
         }
         Ok((findings, base))
@@ -313,6 +380,22 @@ impl Inquiry {
         );
         if !(is_slowdown || is_time) || metric == Metric::LongestPause {
             return Ok(Vec::new());
+        }
+        // Faster links need larger buffers, so it must first be known what those alone do. Too few credits, or a low
+        // XOFF threshold, let a link run dry.
+        if self.has_pauses && !clean.rerun.without.contains(&Removal::Pauses) {
+            let mut rerun = clean.rerun.clone();
+            rerun.without.push(Removal::Pauses);
+            let closes_most = |it: &Trial| self.excess(it.figure) < self.excess(clean.figure) / 2.0;
+            if let Some(unpaused) = self.trial(reruns, rerun)?.filter(closes_most) {
+                let proof = format!("{}.", capitalised(&self.outcome(&unpaused)));
+                let explains = self.excess(clean.figure) - self.excess(unpaused.figure).max(0.0);
+                let mut findings = vec![Finding { cause: Cause::Pauses, explains, proof }];
+                if !self.is_met(&unpaused) {
+                    findings.extend(self.floor(reruns, &unpaused)?);
+                }
+                return Ok(findings);
+            }
         }
         let without = clean.rerun.without.iter().cloned().chain([Removal::LineRate]).collect();
         // Another scheme's parameters would not suit the faster links.
@@ -367,21 +450,25 @@ impl Inquiry {
         if rerun == Rerun::default() {
             return Ok(Some(Trial { rerun, figure: self.figure }));
         }
-        let Some(figures) = reruns.get(&rerun, &self.requirement) else { return Err(rerun) };
-        let figure = figures.and_then(|figures| self.figure_in(&rerun, figures));
-        Ok(figure.map(|figure| Trial { rerun, figure }))
-    }
-
-    fn figure_in(&self, rerun: &Rerun, (metrics, sources): &RerunFigures) -> Option<f64> {
+        let judged = self.judged();
+        let Some(figures) = reruns.get(&rerun, &judged) else { return Err(rerun) };
         // Other loads may leave empty messages behind, which must not count.
-        let of_judged = rerun.without.iter().find_map(|removal| match removal {
-            Removal::OtherLoads { judged, .. } => {
-                Some(Requirement { load: Some(judged.clone()), ..self.requirement.clone() })
+        let alone = rerun.without.iter().find_map(|removal| match removal {
+            Removal::OtherLoads { judged: tag, .. } => {
+                Some(Requirement { load: Some(tag.clone()), ..judged.clone() })
             }
             _ => None,
         });
-        let mut requirements = of_judged.iter().chain([&self.requirement]);
-        requirements.find_map(|it| judged_figure(it, metrics, sources))
+        let figure = figures.and_then(|RerunFigures(metrics, sources, _)| {
+            alone.iter().chain([&judged]).find_map(|it| judged_figure(it, metrics, sources))
+        });
+        Ok(figure.map(|figure| Trial { rerun, figure }))
+    }
+
+    /// The figure of this inquiry's own job in a `rerun` that has been done, if other jobs have its tag.
+    fn figure_of_job(&self, reruns: &Reruns, rerun: &Rerun) -> Option<f64> {
+        let key = MetricKey::of_load(self.job.as_ref()?, self.requirement.metric);
+        reruns.get(rerun, &self.judged())??.2.get(key)
     }
 
     fn is_suspect(&self, cause: Cause) -> bool {
@@ -429,7 +516,7 @@ fn words_for(removal: &Removal) -> String {
     let words = match removal {
         Removal::Faults => "without faults",
         Removal::HeadroomLimits => "with enough headroom",
-        Removal::SlowReceivers(_) => "without its slow receivers",
+        Removal::SlowReceivers(_) | Removal::SlowReceiverFaults => "without its slow receivers",
         Removal::Stragglers | Removal::LateSenders => "in which no sender starts late",
         Removal::Reordering => "with selective repeat",
         Removal::EarlyTimeouts => "in which a timeout resends only what was lost",

@@ -24,12 +24,14 @@ pub struct Rerun {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Removal {
-    /// No node or link fails, and no link corrupts packets.
+    /// No node or link fails, and no link corrupts packets. Hosts that take data in slowly for a while still do.
     Faults,
     /// Every port has all the headroom that it needs.
     HeadroomLimits,
     /// These entries of `nic.slow_receivers` are left out.
     SlowReceivers(Vec<usize>),
+    /// No fault makes a host take data in slowly.
+    SlowReceiverFaults,
     /// These tables of `[switch.named]` are left out.
     NamedSwitches(Vec<String>),
     /// No rank of a job starts late.
@@ -68,8 +70,9 @@ impl Removal {
     pub const SPEED_UP: f64 = 16.0;
 }
 
-/// A rerun's figures, and what they were taken from.
-pub type RerunFigures = (Metrics, Provenances);
+/// A rerun's figures, what they were taken from, and [those of its single jobs](fabric_measure::Measures::of_jobs).
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RerunFigures(pub Metrics, pub Provenances, #[serde(default)] pub Metrics);
 
 /// For each job of a run, the time in nanoseconds at which each of its iterations ended.
 pub type IterationEnds = Vec<Vec<u64>>;

@@ -35,6 +35,8 @@ pub struct Measures {
     pub metrics: Metrics,
     /// What those figures were taken from.
     pub sources: Provenances,
+    /// The figures of single jobs, from the tables alone. The name of each as a [part](Provenance::part) stands in for a tag.
+    pub of_jobs: Metrics,
     /// How the load fared.
     pub traffic: Traffic,
     /// What that did to the fabric.
@@ -102,6 +104,7 @@ impl Measures {
         flows::offer_fairnesses(&mut of_loads, run, messages, &traffic, host_groups)?;
         flows::offer_write_fairnesses(&mut of_loads, run, messages, &mut traffic)?;
 
+        let of_jobs = of_loads.of_jobs();
         let (mut metrics, mut sources) = (Metrics::default(), Provenances::new());
         for (key, figure, source) in of_loads.into_figures().chain(paused?.into_figures()) {
             metrics.0.insert(key.clone(), Figure(figure));
@@ -126,7 +129,7 @@ impl Measures {
         crate::provenance::note_untested_cycles(&mut sources, run);
         traffic.correct_throughputs(run);
         Corrections { run, tag: None }.correct_peaks(&mut congestion);
-        Ok(Self { metrics, sources, traffic, congestion, jobs })
+        Ok(Self { metrics, sources, of_jobs, traffic, congestion, jobs })
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Better, Figure, Metric, MetricKey, Provenance};
+use crate::{Better, Figure, Metric, MetricKey, Metrics, Provenance};
 
 /// For each metric, the worst figure that has been offered: over the whole run, and for each tag
 /// whose own figures are reported.
@@ -13,6 +13,8 @@ pub struct WorstLoads<'a> {
     is_for_tag_only: bool,
     /// The same as `kept`, for only the reads, iterations and messages that finished.
     of_finished: BTreeMap<(Option<&'a str>, Metric), f64>,
+    /// The figures of single jobs, by the name of each as a [part](Provenance::part).
+    of_jobs: BTreeMap<MetricKey, f64>,
 }
 
 struct WorstFigure {
@@ -29,6 +31,7 @@ impl<'a> WorstLoads<'a> {
             kept: BTreeMap::new(),
             is_for_tag_only: false,
             of_finished: BTreeMap::new(),
+            of_jobs: BTreeMap::new(),
         }
     }
 
@@ -68,9 +71,9 @@ impl<'a> WorstLoads<'a> {
     /// Lets `offer` offer the figures of what did finish, in a part of which something did not. They
     /// count only towards [`Provenance::of_finished`].
     pub fn offer_remainder(&mut self, offer: impl FnOnce(&mut Self)) {
-        let kept = std::mem::take(&mut self.kept);
+        let kept = (std::mem::take(&mut self.kept), std::mem::take(&mut self.of_jobs));
         offer(self);
-        self.kept = kept;
+        (self.kept, self.of_jobs) = kept;
     }
 
     /// Lets `offer` offer figures for a second tag, which the whole run has been offered already.
@@ -110,6 +113,9 @@ impl<'a> WorstLoads<'a> {
         figure: f64,
         source: impl Fn() -> Provenance,
     ) {
+        if is_of_jobs(metric) {
+            self.of_jobs.insert(MetricKey { load: source().part, metric }, figure);
+        }
         for scope in self.scopes(tag) {
             match self.kept.get_mut(&(scope, metric)) {
                 Some(kept) if metric.better().lead(figure, kept.figure) < 0.0 => {
@@ -124,6 +130,11 @@ impl<'a> WorstLoads<'a> {
         }
     }
 
+    /// The figures of single jobs. The name of each job as a [part](Provenance::part) stands in for a tag.
+    pub fn of_jobs(&self) -> Metrics {
+        self.of_jobs.iter().map(|(key, &figure)| (key, figure)).collect()
+    }
+
     /// Each figure that was kept, with its key and its source.
     pub fn into_figures(self) -> impl Iterator<Item = (MetricKey, f64, Provenance)> {
         self.kept.into_iter().map(
@@ -135,4 +146,19 @@ impl<'a> WorstLoads<'a> {
             },
         )
     }
+}
+
+/// Whether each job has a figure of its own for `metric`.
+fn is_of_jobs(metric: Metric) -> bool {
+    use Metric::*;
+    matches!(
+        metric,
+        CollectiveTime
+            | BusBandwidth
+            | BusBandwidthMin
+            | IterationTime
+            | IterationP99
+            | ExposedCommunication
+            | CriticalCollectiveTime
+    )
 }

@@ -2,24 +2,27 @@
 
 use std::path::PathBuf;
 
-use fabric_bench::{Operand, Results, Scenario, ScenarioBuilder};
+use fabric_bench::verdict::before_after::Side as Runs;
+use fabric_bench::{Error, Operand, Scenario, ScenarioBuilder};
 use pyo3::prelude::*;
+use pyo3::types::PyBytes;
 
 use crate::call::Call;
+use crate::failure::exception;
 use crate::request::Request;
-use crate::results::Comparison;
 
 /// One side, as Python gives it.
 #[derive(FromPyObject)]
 pub enum Given<'py> {
-    Results(Bound<'py, Comparison>),
+    /// The JSON of the results' runs. A forked process has a copy of this library, which knows none of its parent's classes.
+    Results(Bound<'py, PyBytes>),
     Scenario(Request<'py>),
     Folder(PathBuf),
 }
 
 /// The same without the interpreter, and with its scenario before or after that has been loaded.
 enum Side<'a, S> {
-    Results(&'a Results),
+    Results(Runs),
     Scenario(S),
     Folder(&'a PathBuf),
 }
@@ -27,7 +30,10 @@ enum Side<'a, S> {
 impl Given<'_> {
     fn side(&self) -> PyResult<Side<'_, ScenarioBuilder>> {
         Ok(match self {
-            Self::Results(it) => Side::Results(it.get().results()),
+            Self::Results(it) => Side::Results(
+                serde_json::from_slice(it.as_bytes())
+                    .map_err(|why| exception(Error::InvalidInput(why.to_string())))?,
+            ),
             Self::Scenario(request) => Side::Scenario(request.builder()?),
             Self::Folder(dir) => Side::Folder(dir),
         })
@@ -47,7 +53,7 @@ impl<'a> Side<'a, ScenarioBuilder> {
 impl Side<'_, Scenario> {
     fn operand(&self) -> Operand<'_> {
         match self {
-            Self::Results(results) => Operand::Results(results),
+            Self::Results(results) => Operand::Side(results),
             Self::Scenario(scenario) => Operand::Scenario(scenario),
             Self::Folder(dir) => Operand::Folder(dir),
         }

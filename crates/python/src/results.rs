@@ -30,7 +30,7 @@ impl Comparison {
         Self { results: Some(results), owner: std::process::id() }
     }
 
-    pub fn results(&self) -> &Results {
+    fn results(&self) -> &Results {
         self.results.as_ref().expect("it is not being dropped")
     }
 
@@ -68,6 +68,11 @@ impl Comparison {
 
     fn verdict_json(&self) -> String {
         json!(self.results().verdict()).to_string()
+    }
+
+    /// The JSON of the runs, as `compare` takes them.
+    fn side(&self) -> Vec<u8> {
+        json!(self.results().side()).to_string().into_bytes()
     }
 
     fn runs(&self) -> Vec<RunParts> {

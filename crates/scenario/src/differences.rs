@@ -1,11 +1,15 @@
 //! The keys in which two resolved scenarios differ.
 
-use serde::Serialize;
+use std::collections::HashMap;
+
+use fabric_model::settings::Settings;
+use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 
 use crate::aliases::canonical_table;
 use crate::document::UNSET;
-use crate::fingerprint::{is_input_name, remove_digest_keys};
+use crate::fingerprint::{hasher_of, is_input_name, remove_digest_keys};
+use crate::keys::keys_of;
 
 /// These keys say which run a scenario is that of, and not what was simulated.
 const LABELS: [&str; 3] = ["name", "seed", "schemes"];
@@ -24,7 +28,7 @@ pub struct Difference {
 }
 
 /// All that one run was given, other than its seed.
-#[derive(Debug, Clone, PartialEq)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct RunSettings {
     others: Table,
     /// The label of its scheme, and that scheme's table.
@@ -46,15 +50,45 @@ impl RunSettings {
         Some(Self { others, scheme })
     }
 
+    /// A hash that two runs share only if they have the same settings and input files.
+    pub fn hash(&self) -> String {
+        format!("{:.32}", hasher_of(self).finalize().to_hex())
+    }
+
+    /// Whether the `other` run differs from this one only in what a variant may set, and in its requirements.
+    pub fn shares_fabric_and_load(&self, other: &Self) -> bool {
+        let own = keys_of::<Settings>();
+        let is_shared = |key: &&String| *key != "requirements" && !own.contains(*key);
+        let mut keys = self.others.keys().chain(other.others.keys()).filter(is_shared);
+        keys.all(|key| self.others.get(key) == other.others.get(key))
+    }
+
+    /// The table of the run's scheme, which has its `base` and its parameters. A plug-in's base is the name of its module
+    /// in the run's folder.
+    pub fn scheme(&self) -> Option<&Table> {
+        self.scheme.as_ref()?.1.as_table()
+    }
+
     /// Lists where the settings `after` differ from these.
     pub fn differences(&self, after: &Self) -> Vec<Difference> {
         let mut found = Vec::new();
-        if let Some(((_, before), (label, after))) = self.scheme.as_ref().zip(after.scheme.as_ref())
+        if let Some(((earlier_label, before), (label, after))) =
+            self.scheme.as_ref().zip(after.scheme.as_ref())
         {
-            // Two algorithms have no parameters in common, even where those have one name.
-            match (before.get("base"), after.get("base")) {
-                (from, to) if from != to => compare("scheme".to_owned(), from, to, &mut found),
-                _ => compare(format!("scheme.{label}"), Some(before), Some(after), &mut found),
+            let [from, to] = [before, after].map(|it| it.get("base"));
+            let is_plugin = |base: Option<&Value>| {
+                base.and_then(Value::as_str).is_some_and(|it| it.starts_with("input-"))
+            };
+            if from != to {
+                compare("scheme".to_owned(), from, to, &mut found);
+            }
+            // Two algorithms have no parameters in common, even where those have one name. But a module that
+            // has been built again is still the same law.
+            if from == to || earlier_label == label || is_plugin(from) && is_plugin(to) {
+                let [mut before, mut after] =
+                    [before, after].map(|it| it.as_table().cloned().unwrap_or_default());
+                _ = (before.remove("base"), after.remove("base"));
+                compare_tables(&format!("scheme.{label}."), &before, &after, &mut found);
             }
         }
         compare_tables("", &self.others, &after.others, &mut found);
@@ -118,12 +152,41 @@ fn compare(
             compare_tables(&format!("{key}."), before, &Table::new(), found);
         }
         (Some(Value::Array(before)), Some(Value::Array(after)))
-            if before.len() == after.len() && before.iter().all(Value::is_table) =>
+            if before.iter().chain(after).all(Value::is_table) =>
         {
-            for (index, (before, after)) in before.iter().zip(after).enumerate() {
-                compare(format!("{key}.{index}"), Some(before), Some(after), found);
-            }
+            compare_lists(&key, before, after, found);
         }
         _ => found.push(Difference { key, from: written(before), to: written(after) }),
     }
+}
+
+/// Compares two lists of tables that differ, such as cables, faults or loads. An entry that both have is no difference,
+/// wherever it stands.
+fn compare_lists(key: &str, before: &[Value], after: &[Value], found: &mut Vec<Difference>) {
+    let (gone, new) = (lacking(before, after), lacking(after, before));
+    let mut of_entry = |index: usize, before: Option<&Value>, after: Option<&Value>| {
+        compare(format!("{key}.{index}"), before, after, found);
+    };
+    if gone.len() != new.len() {
+        gone.into_iter().for_each(|index| of_entry(index, Some(&before[index]), None));
+        new.into_iter().for_each(|index| of_entry(index, None, Some(&after[index])));
+    } else if !gone.is_empty() {
+        for (from, to) in gone.into_iter().zip(new) {
+            of_entry(to, Some(&before[from]), Some(&after[to]));
+        }
+    } else {
+        let [from, to] = ["in one order", "in another order"].map(str::to_owned);
+        found.push(Difference { key: key.to_owned(), from, to });
+    }
+}
+
+/// The positions of the `entries` for which the `others` have no equal left.
+fn lacking(entries: &[Value], others: &[Value]) -> Vec<usize> {
+    let mut spare = HashMap::<_, usize>::new();
+    others.iter().for_each(|it| *spare.entry(hasher_of(it).finalize()).or_default() += 1);
+    let mut has_equal = |entry: &Value| {
+        let count = spare.get_mut(&hasher_of(entry).finalize()).filter(|count| **count > 0);
+        count.map(|count| *count -= 1).is_some()
+    };
+    (0..entries.len()).filter(|&index| !has_equal(&entries[index])).collect()
 }

@@ -70,7 +70,7 @@ pub(crate) fn remove_digest_keys(scenario: &mut Table) {
     }
 }
 
-fn hasher_of(table: &Table) -> Hasher {
+pub(crate) fn hasher_of(table: &impl serde::Serialize) -> Hasher {
     let mut json = serde_json::to_value(table).expect("a table is plain data");
     json.sort_all_objects();
     let mut hasher = Hasher::new();

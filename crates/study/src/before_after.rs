@@ -4,6 +4,7 @@
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
+use fabric_check::check_records;
 use fabric_measure::{Metrics, Setup, settings_of, stated_requirements, unless_read_failed};
 use fabric_records::{Error, Records, Run, read_plain};
 use fabric_verdict::before_after::{ComparedRun, RunFigures, has_result};
@@ -54,20 +55,11 @@ pub fn compared_runs(runs: &[Run]) -> Result<Vec<ComparedRun>, Error> {
             Some(stored) => stored,
             None => measure(run)?,
         };
-        compared_run(run, figures)
+        let requirements = stated_requirements(run)?.unwrap_or_default();
+        let (summary, settings) = (run.summary.clone(), settings_of(run)?);
+        Ok(ComparedRun { summary, figures, settings, requirements })
     };
     runs.iter().map(compared).collect()
-}
-
-/// Does the same for a `run` whose `figures` are at hand.
-pub fn compared_run(run: &Run, figures: RunFigures) -> Result<ComparedRun, Error> {
-    let requirements = stated_requirements(run)?.unwrap_or_default();
-    Ok(ComparedRun {
-        summary: run.summary.clone(),
-        figures,
-        settings: settings_of(run)?,
-        requirements,
-    })
 }
 
 fn stored_by_sweep(run: &Run) -> Option<RunFigures> {
@@ -77,14 +69,18 @@ fn stored_by_sweep(run: &Run) -> Option<RunFigures> {
 
 fn measure(run: &Run) -> Result<RunFigures, Error> {
     let setup = unless_read_failed(Setup::of(run), run)?.ok();
-    let (metrics, sources) = Metrics::of(&run.summary, &Records::read(run)?, setup.as_ref())?;
-    Ok(RunFigures { scheme: run.summary.scheme.clone(), seed: run.summary.seed, metrics, sources })
+    let records = Records::read(run)?;
+    let (metrics, sources) = Metrics::of(&run.summary, &records, setup.as_ref())?;
+    let (scheme, seed) = (run.summary.scheme.clone(), run.summary.seed);
+    let broken_promises = check_records(run, &records)?.broken();
+    Ok(RunFigures { scheme, seed, metrics, sources, broken_promises })
 }
 
 impl MeasuredRun {
     /// Its figures, as they are judged.
     pub fn figures(&self) -> RunFigures {
         let (scheme, seed) = (self.summary.scheme.clone(), self.summary.seed);
-        RunFigures { scheme, seed, metrics: self.metrics.clone(), sources: self.judged_sources() }
+        let (metrics, broken_promises) = (self.metrics.clone(), self.broken_promises.clone());
+        RunFigures { scheme, seed, metrics, sources: self.judged_sources(), broken_promises }
     }
 }

@@ -11,7 +11,7 @@ use fabric_engine::{
 use fabric_explain::{Diagnoses, Inquiry, Reruns, inquire};
 use fabric_measure::{
     Metrics, Provenances, Requirement, Setup, has_records, lossless_queues_at_limit,
-    note_queues_at_limit, stated_requirements, unless_read_failed,
+    note_queues_at_limit, settings_of, stated_requirements, unless_read_failed,
 };
 use fabric_model::hardware::Hardware;
 use fabric_model::{Census, Experiment};
@@ -83,6 +83,9 @@ pub struct MeasuredRun {
     /// How many lossless queues reached `switch.queue_limit`, at which a real switch drops packets.
     #[serde(default)]
     pub lossless_queues_at_limit: u64,
+    /// The [hash](fabric_scenario::RunSettings::hash) of its settings, which outlasts its folder. Earlier versions recorded none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub settings_hash: Option<String>,
     /// The [`MEASURING`] that took its figures. Earlier versions recorded none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub measuring: Option<String>,
@@ -281,6 +284,7 @@ impl MeasuredRun {
             certain_misses,
             kinds_of_failure,
             lossless_queues_at_limit: at_limit.transpose()?.unwrap_or(0),
+            settings_hash: settings_of(run)?.map(|it| it.hash()),
             measuring: Some(MEASURING.to_owned()),
         })
     }

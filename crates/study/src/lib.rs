@@ -48,13 +48,14 @@ pub mod tune;
 mod values;
 mod weak_points;
 
-pub use before_after::{compared_run, compared_runs};
+pub use before_after::compared_runs;
 pub use busiest_link::BusiestLink;
 pub use cores::usable_cores;
 pub use designs::DesignPlan;
 pub use error::Error;
 pub use execute::{MeasuredRun, PreparedRun};
 pub use fabric_explain::Reruns;
+pub use fabric_scenario::RunSettings;
 pub use fabric_verdict::{BUILD, MEASURING, encoded_analysis};
 pub use files::{read_small_text, read_small_toml};
 pub use job::{InputFile, Job, JobFactory, Key};

@@ -78,7 +78,7 @@ impl Analysis {
             || parallel::join(explain, counters),
             || parallel::join(timeline, check),
         );
-        let (explanation, Measures { metrics, sources, traffic, congestion, jobs }, inquiries) =
+        let (explanation, Measures { metrics, sources, traffic, congestion, jobs, .. }, inquiries) =
             explained?;
         let timeouts = setup.map_or(Ok(None), |it| Timeouts::of(&it.fabric, &jobs, records))?;
         Ok(Self {

@@ -7,7 +7,9 @@ use fabric_records::Engine;
 use fabric_scenario::{Better, Metric, Requirement, Unit};
 use serde::{Deserialize, Serialize};
 
-use super::{Bound, Cause, Diagnosis, RequirementStatus, RunResult, ShownFigure, is_estimate};
+use super::{
+    Bound, Cause, Diagnosis, OverSeeds, RequirementStatus, RunResult, ShownFigure, is_estimate,
+};
 
 /// One scheme against one requirement. Its worst seed decides, since nobody gets to choose the
 /// hash that their fabric draws.
@@ -37,51 +39,40 @@ pub struct Assessment {
     pub diagnosis: Option<Diagnosis>,
 }
 
-/// One run against one requirement.
-struct Judged<'a> {
-    figure: f64,
-    is_met: bool,
-    status: RequirementStatus,
-    margin: f64,
-    source: Option<&'a Provenance>,
-}
-
 impl Assessment {
     /// Judges the figures of one run for each seed.
-    pub fn of<'a>(requirement: &Requirement, runs: &[(&Metrics, &'a Provenances)]) -> Self {
+    pub fn of(requirement: &Requirement, runs: &[(&Metrics, &Provenances)]) -> Self {
         let key = requirement.key();
-        let judge = |&(metrics, sources): &(&Metrics, &'a Provenances)| {
-            let (figure, is_met) = (metrics.get(&key)?, metrics.meets(requirement, sources)?);
-            // A load that never finished misses by as much as it can, whatever its figure.
-            let source = sources.get(&key);
-            let is_unfinished = source.is_some_and(|it| it.never_finished.is_some());
-            let margin = match key.metric.better() {
-                Better::Lower if is_unfinished => f64::NEG_INFINITY,
-                _ if requirement.is_met_by(figure) && !is_met => f64::NEG_INFINITY,
-                _ => requirement.margin(figure),
-            };
-            let status = metrics.mark(requirement, sources);
-            Some(Judged { figure, is_met, status, margin, source })
+        let measured = || runs.iter().copied().filter(|run| run.0.get(&key).is_some());
+        let are_met = || measured().filter_map(|(it, sources)| it.meets(requirement, sources));
+        let status = runs.iter().map(|(metrics, sources)| metrics.mark(requirement, sources)).max();
+        // A figure that would pass, but meets no limit, misses by as much as it can.
+        let is_void = |(metrics, sources): &(&Metrics, &Provenances)| {
+            metrics.get(&key).is_some_and(|figure| requirement.is_met_by(figure))
+                && metrics.meets(requirement, sources) == Some(false)
         };
-        let figures = Vec::from_iter(runs.iter().filter_map(judge));
-        let seeds_met = figures.iter().filter(|it| it.is_met).count();
-        let worst = figures.iter().min_by(|a, b| {
-            let [ours, theirs] = [a, b].map(|it| requirement.margin(it.figure));
-            a.margin.total_cmp(&b.margin).then(ours.total_cmp(&theirs))
-        });
-        let unmeasured = (figures.len() < runs.len()).then_some(RequirementStatus::Unmeasured);
-        let status = figures.iter().map(|it| it.status).chain(unmeasured).max();
+        let has_void = measured().any(|run| is_void(&run));
+        let is_unfinished = |it: &Provenance| it.never_finished.is_some();
+        let deciding = measured()
+            .filter(|run| !has_void || is_void(run) || run.1.get(&key).is_some_and(is_unfinished));
+        let (worst, source) = OverSeeds::of(&key, deciding).map(|it| it.worst()).unzip();
+        let source = source
+            .unwrap_or_else(|| Provenance { load: key.load.clone(), ..Provenance::default() });
+        let is_hopeless =
+            has_void || is_unfinished(&source) && key.metric.better() == Better::Lower;
+        let margin =
+            |it| Figure(if is_hopeless { f64::NEG_INFINITY } else { requirement.margin(it) });
         Self {
             requirement: requirement.clone(),
             status: status.unwrap_or(RequirementStatus::Unmeasured),
-            basis: figures.iter().filter_map(|it| Some(it.source?.basis)).max().unwrap_or_default(),
-            worst: worst.map(|it| Figure(it.figure)),
-            source: worst.and_then(|it| it.source).cloned().unwrap_or_else(|| Provenance {
-                load: requirement.load.clone(),
-                ..Provenance::default()
-            }),
-            margin: worst.map(|it| Figure(it.margin)),
-            seeds_met,
+            basis: measured()
+                .filter_map(|it| Some(it.1.get(&key)?.basis))
+                .max()
+                .unwrap_or_default(),
+            worst: worst.map(Figure),
+            source,
+            margin: worst.map(margin),
+            seeds_met: are_met().filter(|&it| it).count(),
             seeds: runs.len(),
             diagnosis: None,
         }

@@ -10,8 +10,8 @@ use crate::mishaps::Mishaps;
 use crate::pass::delivery_status;
 use crate::ranking::{self, Entrant};
 use crate::{
-    Assessment, Certainty, Grade, RequirementStatus, RunResult, SchemeResult, Scope, Termination,
-    WatchdogActions, lost_operations, overall_status, score, typical,
+    Assessment, Certainty, Grade, OverSeeds, RequirementStatus, RunResult, SchemeResult, Scope,
+    Termination, WatchdogActions, lost_operations, overall_status,
 };
 
 /// A scheme's result while it is worked out, and its runs that count.
@@ -111,7 +111,7 @@ impl<'a> Candidate<'a> {
         let required = self.result.requirements.iter().map(|it| it.requirement.key());
         let keys = Metric::ALL.iter().copied().map(MetricKey::from).chain(required);
         let of = |key: MetricKey| {
-            let figure = typical(key.metric, &score::figures(&runs, &key)?);
+            let (figure, _) = OverSeeds::of(&key, runs.iter().copied())?.typical();
             Some((key, figure))
         };
         keys.filter_map(of).collect()

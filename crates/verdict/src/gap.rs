@@ -1,13 +1,15 @@
 //! Two schemes on one metric, seed by seed. `journal/023-paired-intervals.md` has the methods that
 //! were tried.
 
-use fabric_measure::{Figure, Provenances, show, with_note};
+use fabric_measure::phrases::counted;
+use fabric_measure::{Figure, show, with_note};
 use fabric_scenario::{Better, Metric, MetricKey, Unit};
 use serde::Serialize;
 use statrs::distribution::{ContinuousCDF, StudentsT};
 use statrs::statistics::Statistics;
 
-use crate::{is_estimate, with_sign};
+use crate::mishaps::Mishaps;
+use crate::{OverSeeds, with_sign};
 
 /// The chance that all the intervals between two schemes hold at once.
 pub const CONFIDENCE: f64 = 0.95;
@@ -57,12 +59,26 @@ pub struct Gap {
     pub has_estimates: bool,
     /// Whether the intervals of those estimates overlap, so that packets could give either order on any number of seeds.
     pub is_within_error: bool,
+    /// What is compared, if something did not finish.
+    #[serde(skip)]
+    pub(crate) covers: Covers,
     /// How many seeds were compared.
     #[serde(skip)]
     pub(crate) seeds: usize,
     /// The largest difference on any seed, as the ranking values it, if the seeds disagree about the lead.
     #[serde(skip)]
     luck: f64,
+}
+
+/// What the two figures of a [`Gap`] are taken from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Covers {
+    /// The whole load. A side that did not finish it on some seed has an infinitely bad figure.
+    All,
+    /// What did finish, because neither side finished all.
+    Finished,
+    /// Nothing, because no seed has a figure of both sides, and neither side is unfinished more often.
+    Nothing,
 }
 
 /// Where one scheme stands against another.
@@ -90,7 +106,58 @@ impl RelativeRank {
 }
 
 impl Gap {
-    /// Compares figures that are paired by seed, with Student's t on their log ratios. The interval
+    /// Compares a scheme's `own` figures with the `leaders`, which are on the same seeds. The interval is widened
+    /// for being one of `family` that are read together, and by the errors of any estimates.
+    ///
+    /// If both sides have seeds that did not finish, the side with fewer is ahead provided that this is more than luck, or
+    /// that nothing else sets them apart. Otherwise they are compared on what did finish.
+    pub fn between(own: &OverSeeds<'_>, leaders: &OverSeeds<'_>, family: usize) -> Self {
+        let of = |[own, leaders]: [&OverSeeds<'_>; 2]| {
+            Self::paired(own.key(), &own.figures(), &leaders.figures(), family)
+                .allowing_for_estimates([own, leaders])
+        };
+        let whole = of([own, leaders]);
+        let counts = [own, leaders].map(OverSeeds::unfinished_count);
+        if counts[0] == 0 && counts[1] == 0 {
+            return whole;
+        }
+        let pairs = || own.unfinished().zip(leaders.unfinished());
+        let lone = pairs().filter(|(own, leaders)| own != leaders).count();
+        let excess = counts[0].abs_diff(counts[1]);
+        // An estimate cannot tell whether a load finishes.
+        let is_sure = lone == excess
+            && !whole.has_estimates
+            && Mishaps { count: excess, seeds: whole.seeds }.rule_out_luck(family)
+            && whole.seeds >= MIN_SEEDS_IF_SURE;
+        if counts.contains(&0) {
+            return Self { is_sure: whole.is_sure || is_sure, ..whole };
+        }
+        let finished = OverSeeds::both_finished([own, leaders]).map(|it| of(it.each_ref()));
+        match finished {
+            Some(gap) if excess == 0 || !is_sure && gap.lead != RelativeRank::Tied => Self {
+                covers: Covers::Finished,
+                note: Some("of those that finished".to_owned()),
+                ..gap
+            },
+            _ if excess == 0 => Self { covers: Covers::Nothing, ..whole },
+            _ => Self {
+                lead: if counts[0] < counts[1] {
+                    RelativeRank::Ahead
+                } else {
+                    RelativeRank::Behind
+                },
+                is_sure,
+                note: Some(format!(
+                    "unfinished on {} against {}",
+                    counted(counts[0] as u64, "seed"),
+                    counts[1]
+                )),
+                ..whole
+            },
+        }
+    }
+
+    /// Compares exact figures that are paired by seed, with Student's t on their log ratios. The interval
     /// is widened for being one of `family` that are read together (Bonferroni).
     pub fn paired(key: &MetricKey, figures: &[f64], leaders: &[f64], family: usize) -> Self {
         let MetricKey { metric, load } = key.clone();
@@ -152,36 +219,25 @@ impl Gap {
             is_wide_on_every_seed,
             has_estimates: false,
             is_within_error: false,
+            covers: Covers::All,
             seeds: ratios.len(),
             luck,
         }
     }
 
-    /// Widens the gap by the intervals of its figures, if they are estimates. The `sources` are those of the
-    /// scheme's runs, and then those of the leader's.
+    /// Widens the gap by the intervals of `both` its figures, if they are estimates.
     ///
     /// An engine errs alike on every seed, so more seeds do not narrow this part.
-    pub fn allowing_for_estimates<'a>(
-        mut self,
-        sources: [impl Iterator<Item = &'a Provenances>; 2],
-    ) -> Self {
-        let key = self.key();
-        let sources = sources.map(|all| Vec::from_iter(all.filter_map(|it| it.get(&key))));
-        self.has_estimates = sources.iter().flatten().any(|it| is_estimate(it));
+    fn allowing_for_estimates(mut self, both: [&OverSeeds<'_>; 2]) -> Self {
+        self.has_estimates = both.iter().any(|it| it.has_estimates());
         if !self.has_estimates {
             return self;
         }
-        let intervals = sources.map(|all| Vec::from_iter(all.iter().filter_map(|it| it.interval)));
-        // How far each typical figure may be too high, and too low.
-        let errors = |intervals: &[[Figure; 2]], Figure(figure)| {
-            [0, 1].map(|end| match &Vec::from_iter(intervals.iter().map(|it| it[end].0))[..] {
-                [] => 0.0,
-                ends if typical(self.metric, ends) == figure => 0.0,
-                ends => (typical(self.metric, ends) - figure).abs(),
-            })
+        // How far a typical figure may be too high, and too low.
+        let errors = |seeds: &OverSeeds<'_>, Figure(figure)| {
+            seeds.typical_ends().map(|end| if end == figure { 0.0 } else { (end - figure).abs() })
         };
-        let (own, leaders) =
-            (errors(&intervals[0], self.figure), errors(&intervals[1], self.leader));
+        let (own, leaders) = (errors(both[0], self.figure), errors(both[1], self.leader));
         let difference = Figure(self.figure.0 - self.leader.0);
         let widened = |[Figure(low), Figure(high)]: [Figure; 2]| {
             [low - own[0] - leaders[1], high + own[1] + leaders[0]]
@@ -227,6 +283,7 @@ impl Gap {
     pub fn word(&self) -> &'static str {
         match (self.lead, self.is_sure || self.seeds == 1) {
             _ if self.is_within_error => "intervals overlap",
+            _ if self.covers == Covers::Nothing => "both unfinished",
             (RelativeRank::Tied, _) => "tied",
             _ if !self.is_difference() => "too close",
             (RelativeRank::Ahead, false) => "ahead on each seed",
@@ -243,12 +300,16 @@ impl Gap {
 
     /// The logarithm of the factor between the two figures, as the ranking values it.
     pub(super) fn size(&self) -> f64 {
-        distance(self.metric, self.figure.0, self.leader.0)
+        match distance(self.metric, self.figure.0, self.leader.0) {
+            // Both are infinitely bad, and the counts of such seeds decide.
+            size if size.is_nan() && self.lead != RelativeRank::Tied => f64::INFINITY,
+            size => size,
+        }
     }
 
-    /// The same gap with this `note`.
+    /// The same gap with this `note`, unless it has one on what did not finish.
     pub fn with_note(self, note: Option<String>) -> Self {
-        Self { note, ..self }
+        Self { note: self.note.or(note), ..self }
     }
 
     /// The figure that is compared.

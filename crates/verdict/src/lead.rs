@@ -5,13 +5,13 @@ use fabric_scenario::{Better, Metric, MetricKey};
 use serde::Serialize;
 
 use crate::gap::{
-    Gap, MIN_SEEDS_IF_SURE, RelativeRank, WIDE_FACTOR, log, log_utility, student_interval,
+    Covers, Gap, MIN_SEEDS_IF_SURE, RelativeRank, WIDE_FACTOR, log, log_utility, student_interval,
 };
 use crate::mishaps::Mishaps;
 use crate::rank_key::{RankKey, unexcused_losses};
 use crate::ranking::Standing;
-use crate::score::{Score, aspects, figures, figures_of_finished, is_finite};
-use crate::{Assessment, RequirementStatus};
+use crate::score::{Score, aspects};
+use crate::{Assessment, OverSeeds, RequirementStatus};
 
 /// The numbers of seeds at which `--seeds auto` examines a verdict.
 pub(crate) const LOOKS: [u64; 3] = [5, 10, 15];
@@ -81,9 +81,9 @@ impl Lead {
     /// The rival's `broken_promises` settle the lead if they are more than luck.
     /// If the test `is_sequential`, its intervals must hold at all the [`LOOKS`] together. They must also
     /// hold together with those of so many `pairs` of schemes in all.
-    pub fn of(
-        leader: &Standing,
-        rival: &Standing,
+    pub fn of<'a>(
+        leader: &'a Standing,
+        rival: &'a Standing,
         broken_promises: Mishaps,
         is_sequential: bool,
         pairs: usize,
@@ -94,10 +94,15 @@ impl Lead {
         keys.sort();
         keys.dedup();
         let losses = [rival, leader].map(|it| {
-            Vec::from_iter(it.runs.iter().map(|&run| unexcused_losses(run, &it.assessments) as f64))
+            let key = Metric::Undelivered.into();
+            let lost = |&run: &(_, &'a Provenances)| {
+                (unexcused_losses(run, &it.assessments) as f64, run.1.get(&key))
+            };
+            OverSeeds::of_figures(&key, it.runs.iter().map(lost)).expect("they share a seed")
         });
         let looks = looks(is_sequential);
-        let family = pairs * looks * (keys.len() + usize::from(losses[0] != losses[1]));
+        let family =
+            pairs * looks * (keys.len() + usize::from(losses[0].figures() != losses[1].figures()));
         let mut lead = Self {
             seeds: leader.runs.len(),
             certainty: Certainty::QuickLook,
@@ -107,8 +112,7 @@ impl Lead {
             gaps: Vec::new(),
             of_finished: Vec::new(),
             objections: objections(leader, rival),
-            losses: Gap::paired(&Metric::Undelivered.into(), &losses[0], &losses[1], family)
-                .allowing_for_estimates(sources([rival, leader])),
+            losses: Gap::between(&losses[0], &losses[1], family),
             rival_delivers_more: rival.lost < leader.lost,
         };
         for key in keys {
@@ -163,21 +167,17 @@ impl Lead {
     }
 
     fn add_gap(&mut self, key: MetricKey, both: [&Standing; 2], family: usize) {
-        let [Some(theirs), Some(ours)] = both.map(|it| figures(&it.runs, &key)) else { return };
-        let finite = |figures: &Vec<f64>| is_finite(key.metric, figures);
-        let finished = both.map(|it| figures_of_finished(&it.runs, &key).filter(finite));
-        if let (false, false, [Some(theirs), Some(ours)]) =
-            (finite(&theirs), finite(&ours), finished)
-        {
-            let note = Some("of those that finished".to_owned());
-            let gap = Gap::paired(&key, &theirs, &ours, family);
-            self.gaps.push(gap.allowing_for_estimates(sources(both)).with_note(note));
+        let [Some(theirs), Some(ours)] =
+            both.map(|it| OverSeeds::of(&key, it.runs.iter().copied()))
+        else {
+            return;
+        };
+        let note = maximum_note(&key, both.iter().flat_map(|it| &it.runs).map(|run| run.1));
+        let gap = Gap::between(&theirs, &ours, family).with_note(note);
+        if gap.covers == Covers::Finished {
             self.of_finished.push(key);
-        } else {
-            let note = maximum_note(&key, sources(both).into_iter().flatten());
-            let gap = Gap::paired(&key, &theirs, &ours, family);
-            self.gaps.push(gap.allowing_for_estimates(sources(both)).with_note(note));
         }
+        self.gaps.push(gap);
     }
 
     fn call(&self, leader: &Standing, rival: &Standing) -> Certainty {
@@ -241,10 +241,6 @@ impl Lead {
 /// How many looks at a verdict must hold together.
 pub(crate) fn looks(is_sequential: bool) -> usize {
     if is_sequential { LOOKS.len() } else { 1 }
-}
-
-fn sources<'a>(both: [&'a Standing; 2]) -> [impl Iterator<Item = &'a Provenances>; 2] {
-    both.map(|standing| standing.runs.iter().map(|&(_, sources)| sources))
 }
 
 fn has_failed(standing: &Standing) -> bool {

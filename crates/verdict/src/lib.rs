@@ -22,6 +22,7 @@ mod marks;
 mod mishaps;
 mod on_sale;
 mod out_of_reach;
+mod over_seeds;
 mod overlapping_timeouts;
 mod pass;
 mod prediction;
@@ -66,6 +67,7 @@ pub use lead::Certainty;
 pub use marks::{
     KEY_TO_ESTIMATES, MarkCounts, ShownFigure, is_estimate, is_unfinished, part_measured, with_sign,
 };
+pub use over_seeds::OverSeeds;
 pub use pass::overall_status;
 pub use prediction::predicted_worst;
 pub use rank_key::{RankKey, lost_operations, unexcused_losses};

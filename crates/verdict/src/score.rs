@@ -3,9 +3,10 @@
 use std::cmp::Reverse;
 
 use fabric_measure::{Metrics, Provenances};
-use fabric_scenario::{Metric, MetricKey};
+use fabric_scenario::Metric;
 
-use crate::gap::{log, log_utility, typical};
+use crate::OverSeeds;
+use crate::gap::{log_utility, typical};
 
 /// The figures of one scheme, with a run for each seed.
 pub(crate) type Runs<'a> = [(&'a Metrics, &'a Provenances)];
@@ -14,7 +15,7 @@ pub(crate) type Runs<'a> = [(&'a Metrics, &'a Provenances)];
 #[derive(Clone, Debug, PartialEq, PartialOrd)]
 pub(crate) struct Score {
     /// A figure is infinitely bad if something never finished. This counts each such metric once, and
-    /// twice if nothing finished. The other fields are taken from what did finish.
+    /// twice if nothing finished on some seed. The other fields are taken from what did finish.
     unfinished: Reverse<usize>,
     /// The logarithm of the product.
     total: f64,
@@ -26,15 +27,11 @@ impl Score {
     pub fn of(runs: &Runs) -> Self {
         let mut unfinished = 0;
         let mut utility = |metric: Metric| {
-            let key = metric.into();
-            let choices = [figures(runs, &key), figures_of_finished(runs, &key)];
-            for figures in choices {
-                match figures.filter(|it| is_finite(metric, it)) {
-                    Some(figures) => return log_utility(metric, typical(metric, &figures)),
-                    None => unfinished += 1,
-                }
-            }
-            0.0
+            let Some(all) = OverSeeds::of(&metric.into(), runs.iter().copied()) else { return 0.0 };
+            let finished = all.of_finished();
+            unfinished += usize::from(all.unfinished_count() > 0);
+            unfinished += usize::from(finished.len() < runs.len());
+            if finished.is_empty() { 0.0 } else { log_utility(metric, typical(metric, &finished)) }
         };
         let aspects = aspects(runs).map(|metrics| {
             metrics.iter().map(|&metric| utility(metric) / metrics.len() as f64).sum()
@@ -66,26 +63,4 @@ pub(crate) fn aspects(runs: &Runs) -> [Vec<Metric>; 3] {
         fast = measured(&[Metric::SlowdownP99]);
     }
     [fast, measured(&[Metric::Fairness, Metric::VictimShare]), measured(&[Metric::PausedShare])]
-}
-
-/// A metric on each seed, unless one lacks it.
-pub(crate) fn figures(runs: &Runs, key: &MetricKey) -> Option<Vec<f64>> {
-    runs.iter().map(|(metrics, _)| metrics.get(key)).collect()
-}
-
-/// A metric on each seed, from only the reads, iterations or messages that finished.
-pub(crate) fn figures_of_finished(runs: &Runs, key: &MetricKey) -> Option<Vec<f64>> {
-    let of = |(metrics, sources): &(&Metrics, &Provenances)| match sources
-        .get(key)
-        .filter(|it| it.never_finished.is_some())
-    {
-        Some(source) => Some(source.of_finished?.0),
-        None => metrics.get(key),
-    };
-    runs.iter().map(of).collect()
-}
-
-/// Whether none of the `figures` is infinitely bad.
-pub(crate) fn is_finite(metric: Metric, figures: &[f64]) -> bool {
-    figures.iter().all(|&figure| log(metric, figure).is_finite())
 }

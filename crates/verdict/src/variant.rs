@@ -13,7 +13,7 @@ use fabric_records::{Error, Records, Run, Summary, parallel};
 
 use crate::analysis::Analysis;
 use crate::expected_timeouts::Timeouts;
-use crate::{ShownFigure, Termination, is_estimate, with_sign};
+use crate::{OverSeeds, ShownFigure, Termination, is_estimate, with_sign};
 
 /// Finds a run's setup.
 pub type SetupOf<'a> = dyn Fn(&Run) -> Result<Setup, fabric_scenario::Error> + Sync + 'a;
@@ -154,10 +154,10 @@ impl Variant {
 
     /// A figure on the seed that has the worst.
     pub fn worst(&self, key: &MetricKey) -> Option<ShownFigure> {
-        let figures = self.seeds.iter().filter_map(|run| Some((run.metrics.get(key)?, run)));
-        let (figure, run) =
-            figures.min_by(|a, b| key.metric.better().lead(a.0, b.0).total_cmp(&0.0))?;
-        Some(ShownFigure::of(key.metric, figure, run.sources.get(key)))
+        let figures =
+            self.seeds.iter().filter_map(|run| Some((run.metrics.get(key)?, run.sources.get(key))));
+        let (figure, source) = OverSeeds::of_figures(key, figures)?.worst();
+        Some(ShownFigure::of(key.metric, figure, Some(&source)))
     }
 
     /// Whether the tables of any of its runs are the fluid model's. The windows of a sampled run correct its times,

@@ -44,15 +44,50 @@ function keepTicks(form) {
   form.addEventListener("formdata", ({ formData }) => {
     formData.delete("run");
     for (const run of ticked()) formData.append("run", run);
+    // The next comparison begins afresh, but the Back button finds these ticks again.
+    history.replaceState({ ticked: [...ticked()] }, "");
     setTicked([]);
   });
-  // The Back button may bring a page back as it was left.
-  window.addEventListener("pageshow", showTicks);
+  window.addEventListener("pageshow", () => {
+    const runs = history.state?.ticked ?? ticked();
+    history.replaceState(null, "");
+    setTicked(runs);
+  });
   showTicks();
 }
 
 const picked = document.getElementById("picked");
 if (picked) keepTicks(picked);
+
+// What a row or a link stands for. A click that began on one must not end on another's.
+const subject = (node) => (node.matches?.("tr") ? node.querySelector("a") : node)?.getAttribute?.("href");
+
+// Makes `shown` like `fresh`, and keeps every node that can stay, with the reader's focus, selection and scrolling.
+function update(shown, fresh) {
+  if (shown.isEqualNode(fresh)) return;
+  if (!(shown instanceof Element) || shown.nodeName !== fresh.nodeName || subject(shown) !== subject(fresh)) {
+    shown.replaceWith(fresh);
+    return;
+  }
+  for (const { name } of [...shown.attributes]) if (!fresh.hasAttribute(name)) shown.removeAttribute(name);
+  for (const { name, value } of fresh.attributes) shown.setAttribute(name, value);
+  const subjects = new Set([...shown.childNodes].map(subject));
+  let next = shown.firstChild;
+  for (const child of [...fresh.childNodes]) {
+    if (!next || (subject(child) && !subjects.has(subject(child)))) {
+      shown.insertBefore(child, next);
+      continue;
+    }
+    const own = next;
+    next = next.nextSibling;
+    update(own, child);
+  }
+  while (next) {
+    const gone = next;
+    next = next.nextSibling;
+    gone.remove();
+  }
+}
 
 async function renew() {
   const response = await fetch(address, { signal: AbortSignal.timeout(TIMEOUT_MS) });
@@ -60,10 +95,7 @@ async function renew() {
   if (!response.ok) throw new Error(fresh.querySelector("#trouble")?.textContent ?? response.statusText);
   showLocalTimes(fresh);
   for (const part of document.querySelectorAll("[data-live]")) {
-    const replacement = fresh.getElementById(part.id);
-    // Replacing it for nothing would lose the reader's selection and focus.
-    if (part.isEqualNode(replacement)) continue;
-    part.replaceWith(replacement);
+    update(part, fresh.getElementById(part.id));
   }
   if (picked) showTicks();
 }

@@ -13,13 +13,14 @@ use fabric_records::{Run, SoFar};
 use fabric_study::sweep::Table;
 use fabric_study::{BatchManifest, Outcome};
 use fabric_verdict::advice::name_seeds;
+use fabric_verdict::before_after::RunSettings;
 use fabric_verdict::{Comparison, RunResult, Verdict};
 use tokio::runtime::Handle;
 
 use crate::highlights::Highlights;
 use crate::source::{
-    Durability, Error, Headline, PAGE, Page, Query, Result, RunDetails, RunEntry, Source,
-    StateCounts, SweepEntry, SweepState, report_on,
+    Durability, Error, Headline, PAGE, Page, PickedRun, Query, Result, RunDetails, RunEntry,
+    Source, StateCounts, SweepEntry, SweepState, report_on,
 };
 
 /// A full report needs every run's tables, so more runs than this get a sweep's page instead.
@@ -30,6 +31,9 @@ const MAX_RUNS_TO_COUNT: usize = 10_000;
 
 /// A sweep with more runs than this gets no verdict in the list, which would have to read them all.
 const MAX_RUNS_TO_JUDGE: usize = 1_000;
+
+/// A scenario that lists its cables takes megabytes.
+const MAX_KEPT_SETTINGS: usize = 64;
 
 /// The pages of a cluster's servers.
 pub struct Cluster {
@@ -45,6 +49,8 @@ struct Known {
     deletion_mark: i64,
     /// The verdict of each sweep whose runs all have results, by the sweep's id.
     headlines: HashMap<String, Option<Headline>>,
+    /// The settings of runs that were compared, by their hash, or else by the run's id.
+    settings: HashMap<String, RunSettings>,
 }
 
 impl Cluster {
@@ -197,6 +203,31 @@ impl Source for Cluster {
             attempts: record.attempts,
             warning,
         })
+    }
+
+    /// Only a run's bundle has its settings, so those of the runs that were picked last are kept.
+    fn picked_run(&self, id: &str) -> Result<PickedRun> {
+        let mut picked = PickedRun::from(self.run(id)?);
+        let Some(compared) = &mut picked.compared else { return Ok(picked) };
+        let name = picked.settings_hash.clone().unwrap_or_else(|| id.to_owned());
+        let known = self.known().settings.get(&name).cloned();
+        compared.settings = match known {
+            Some(settings) => Some(settings),
+            None => {
+                let record = self.call(&FindRun { key: id.to_owned() })?;
+                let read = wait(self.client.settings_of(&record));
+                read.inspect_err(|why| picked.warning = Some(why.to_string())).unwrap_or_default()
+            }
+        };
+        if let Some(settings) = &compared.settings {
+            picked.settings_hash.get_or_insert_with(|| settings.hash());
+            let kept = &mut self.known().settings;
+            if kept.len() >= MAX_KEPT_SETTINGS {
+                kept.clear();
+            }
+            kept.insert(name, settings.clone());
+        }
+        Ok(picked)
     }
 
     fn runs_report(&self, ids: &[String]) -> Result<String> {

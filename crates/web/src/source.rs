@@ -32,9 +32,7 @@ pub trait Source: Send + Sync + 'static {
     /// All about one run.
     fn run(&self, id: &str) -> Result<RunDetails>;
     /// What is needed to compare one run with others.
-    fn picked_run(&self, id: &str) -> Result<PickedRun> {
-        self.run(id).map(PickedRun::from)
-    }
+    fn picked_run(&self, id: &str) -> Result<PickedRun>;
     /// The report on these runs, as HTML.
     fn runs_report(&self, ids: &[String]) -> Result<String>;
     /// Every sweep, in no order.
@@ -198,19 +196,22 @@ pub struct PickedRun {
     pub entry: RunEntry,
     /// Absent unless it has a result.
     pub compared: Option<ComparedRun>,
+    /// The hash of its settings, which may be known although they are not.
+    pub settings_hash: Option<String>,
     pub has_report: bool,
     pub warning: Option<String>,
 }
 
 impl From<RunDetails> for PickedRun {
     fn from(RunDetails { entry, result, has_report, warning, .. }: RunDetails) -> Self {
+        let settings_hash = result.as_ref().and_then(|it| it.settings_hash.clone());
         let compared = result.map(|it| ComparedRun {
             figures: it.figures(),
             summary: it.summary,
             settings: None,
             requirements: it.requirements,
         });
-        Self { entry, compared, has_report, warning }
+        Self { entry, compared, settings_hash, has_report, warning }
     }
 }
 

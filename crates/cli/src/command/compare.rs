@@ -33,7 +33,7 @@ pub struct Args {
 
 #[derive(clap::Args, Default, PartialEq)]
 struct ScenarioFlags {
-    /// The schemes to run (default: those that both sides have)
+    /// The schemes to run (default: those of the other side, or those that both scenarios have)
     #[arg(long = "scheme", value_name = "A,B", value_delimiter = ',')]
     schemes: Vec<String>,
     /// The first seed (default: that of the other side, or else the first scenario's)

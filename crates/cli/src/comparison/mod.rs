@@ -13,5 +13,5 @@ pub use outdated::Withdrawn;
 pub use plan::ComparisonPlan;
 pub use results::{Results, RunResult};
 pub use search::{find_run_folders, find_runs};
-pub(crate) use selection::latest_comparable;
+pub(crate) use selection::RunsOfSide;
 pub use simulated::Simulated;

@@ -2,15 +2,17 @@
 
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
+use std::sync::Arc;
 use std::{fmt, io};
 
-use fabric_measure::{Description, MetricKey, Metrics, Provenances, Setup};
+use fabric_measure::{Description, MetricKey, Metrics, Provenances, Setup, settings_of};
 use fabric_records::{Row, Run, Summary};
 use fabric_study::{
     Effort, RemadeFolder, RerunOutcome, RunInquiries, do_reruns, reports, usable_cores,
 };
-use fabric_verdict::before_after::{ComparedRun, RunFigures};
+use fabric_verdict::before_after::{ComparedRun, RunFigures, RunSettings, Side};
 use fabric_verdict::{Comparison, EncodedAnalyses, SetupOf, Verdict};
+use rayon::prelude::*;
 
 use super::search::ensure_not_of_sweep;
 use super::selection::{Lead, Selection};
@@ -40,6 +42,9 @@ pub struct RunResult {
     run: Run,
     metrics: Metrics,
     sources: Provenances,
+    broken_promises: Vec<String>,
+    /// They are read with the figures, since another run may later take the folder.
+    settings: Option<Arc<RunSettings>>,
     /// Keeps a temporary folder in being for as long as its tables can be asked for.
     _out: OutputDir,
 }
@@ -106,9 +111,11 @@ impl Results {
         let with_metrics = |run: Run| {
             let own = measured[&(run.summary.scheme.clone(), run.summary.seed)];
             let (metrics, sources) = (own.metrics.clone(), own.sources.clone());
-            RunResult { run, metrics, sources, _out: out.clone() }
+            let settings = settings_of(&run).map_err(Error::of_records)?.map(Arc::new);
+            let broken_promises = own.promises.broken();
+            Ok(RunResult { run, metrics, sources, broken_promises, settings, _out: out.clone() })
         };
-        let runs = Vec::from_iter(runs.into_iter().map(with_metrics));
+        let runs = runs.into_par_iter().map(with_metrics).collect::<Result<Vec<_>>>()?;
         comparison.verdict.run_figures = runs.iter().map(RunResult::figures).collect();
         comparison
             .verdict
@@ -187,6 +194,18 @@ impl Results {
     /// Every run that the verdict covers.
     pub fn runs(&self) -> &[RunResult] {
         &self.runs
+    }
+
+    /// Its runs as [`compare`](crate::compare) takes them, which need nothing of their folder.
+    pub fn side(&self) -> Side {
+        let compared = |run: &RunResult| ComparedRun {
+            summary: run.summary().clone(),
+            figures: run.figures(),
+            settings: run.settings.as_deref().cloned(),
+            requirements: self.verdict().scope.requirements.clone(),
+        };
+        let runs = self.runs.iter().map(compared).collect();
+        Side { name: self.dir().display().to_string(), runs }
     }
 
     /// The run of one scheme on one seed.
@@ -315,12 +334,8 @@ impl RunResult {
 
     fn figures(&self) -> RunFigures {
         let (metrics, sources) = (self.metrics.clone(), self.sources.clone());
-        RunFigures { scheme: self.scheme().to_owned(), seed: self.seed(), metrics, sources }
-    }
-
-    /// The run, as [`compare`](crate::compare) takes it.
-    pub(crate) fn compared(&self) -> Result<ComparedRun> {
-        fabric_study::compared_run(&self.run, self.figures()).map_err(Error::of_records)
+        let (scheme, broken_promises) = (self.scheme().to_owned(), self.broken_promises.clone());
+        RunFigures { scheme, seed: self.seed(), metrics, sources, broken_promises }
     }
 
     fn with_all_rows_of(&self, table: &str) -> Result<(Run, Option<RemadeFolder>)> {

@@ -22,7 +22,7 @@ pub(super) enum Lead {
     /// Those in these folders, which one command asked for with these schemes and seeds. Others join
     /// only from the places in which a command makes runs.
     Planned(Vec<PathBuf>, Vec<(String, u64)>),
-    /// The latest of those in these folders, or of all if none of them is there.
+    /// The latest of those in these folders. If none of them is there, it is the latest of the folder's own runs, or else of all.
     LatestOf(HashSet<PathBuf>),
     /// The one in this folder. Its requirements hold even if it is not the latest.
     Like(PathBuf),
@@ -60,7 +60,10 @@ impl Lead {
             }
             Self::LatestOf(folders) => {
                 let named = present.iter().filter(|run| folders.contains(&run.dir));
-                let named = Vec::from_iter(named.cloned());
+                let mut named = Vec::from_iter(named.cloned());
+                if named.is_empty() {
+                    named.extend(present.iter().filter(|run| is_own(run, dir)).cloned());
+                }
                 let candidates = if named.is_empty() { present } else { &named };
                 Vec::from_iter(latest_run(candidates).map_err(Error::incomplete)?.cloned())
             }
@@ -84,7 +87,11 @@ impl Lead {
 
 impl Selection {
     pub fn of(dir: &Path, lead: &Lead) -> Result<Self> {
-        let Present { runs: mut others, forbidden, broken_links } = lead.search(dir)?;
+        Self::among(lead.search(dir)?, dir, lead)
+    }
+
+    fn among(present: Present, dir: &Path, lead: &Lead) -> Result<Self> {
+        let Present { runs: mut others, forbidden, broken_links } = present;
         let leading = lead.among(&others, dir)?;
         let Some(first) = leading.first().cloned() else {
             return Err(Error::Incomplete(format!("its runs are gone from {}", dir.display())));
@@ -127,10 +134,35 @@ impl Selection {
     }
 }
 
-/// The runs that a verdict on the folder `dir` would cover, and how many others that has.
-pub(crate) fn latest_comparable(dir: &Path) -> Result<(Vec<Run>, usize)> {
-    let Selection { runs, left_out, .. } = Selection::of(dir, &Lead::LatestOf(HashSet::new()))?;
-    Ok((runs, left_out.len()))
+/// Whether `run` is where a command that was given `dir`, or the folder above it, makes its runs. Any deeper run is
+/// another command's.
+fn is_own(run: &Run, dir: &Path) -> bool {
+    run.dir.ancestors().take(3).any(|it| it == dir)
+}
+
+/// The runs in `dir` that stand for it as a side of `compare`.
+pub(crate) struct RunsOfSide {
+    pub runs: Vec<Run>,
+    /// The run whose requirements its verdict holds all of them to.
+    pub judged_by: Run,
+    /// How many other runs of the side cannot share that verdict.
+    pub left_out: usize,
+}
+
+impl RunsOfSide {
+    /// Takes the latest comparable runs among the folder's own, or else among all that are not in the folders `made_here`.
+    pub fn of(dir: &Path, made_here: &[PathBuf]) -> Result<Self> {
+        let mut present = runs_below(dir)?;
+        let has_own = present.runs.iter().any(|run| is_own(run, dir));
+        let is_made_here = |run: &Run| {
+            let place = run.dir.canonicalize().unwrap_or_default();
+            made_here.iter().any(|it| it.canonicalize().is_ok_and(|it| place.starts_with(it)))
+        };
+        present.runs.retain(|run| if has_own { is_own(run, dir) } else { !is_made_here(run) });
+        let lead = Lead::LatestOf(HashSet::new());
+        let Selection { runs, judged_by, left_out, .. } = Selection::among(present, dir, &lead)?;
+        Ok(Self { runs, judged_by, left_out: left_out.len() })
+    }
 }
 
 /// Divides the runs into the `leading` ones with the `others` that are comparable with them, and the rest.

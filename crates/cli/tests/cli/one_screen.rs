@@ -269,3 +269,20 @@ fn a_result_of_the_lossless_watchdog_is_followed_by_a_run_with_a_real_one() {
     let (_, next) = ended.stdout.split_once("Next, to see it with a real switch's").unwrap();
     assert!(next.contains("--set watchdog.action=drop"), "{next}");
 }
+
+#[test]
+fn requirements_on_two_loads_are_told_apart_by_their_tags() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']
+        topology = { kind = 'star', hosts = 64 }
+        reads = [
+            { tag = 'checkpoints', servers = '8-31', clients = '0', bytes = '256KiB' },
+            { tag = 'the-inference-of-the-second-tenant', servers = '32-43', clients = '1', bytes = '256KiB' },
+        ]
+        requirements.checkpoints.slowdown_p99 = 'under 12x'
+        requirements.the-inference-of-the-second-tenant.slowdown_p99 = 'under 12x'",
+    );
+    let printed = one_screen(&test_dir.call("run scenario.toml --out o").exits(0));
+    assert!(printed.contains("p99 of checkpoints under 12× (max of 24) FAIL"), "{printed}");
+    assert!(printed.contains("p99 of the-infe…-tenant under 12× (max of 12) pass"), "{printed}");
+}

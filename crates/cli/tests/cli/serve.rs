@@ -70,6 +70,7 @@ fn lists_show_verdicts_and_figures_and_ticked_runs_are_compared() {
 
     let unlike = "run=a/dcqcn/seed-1&run=b/hpcc/seed-1";
     assert_status(&site.get(&format!("/compare?{unlike}")), 200);
+    assert!(!site.get(&format!("/compare?{unlike}")).contains("/report?"));
     assert_status(&site.get(&format!("/report?{unlike}")), 400);
     assert_status(&site.get("/compare?run=../secret"), 404);
 }
@@ -324,4 +325,21 @@ fn no_answer_is_repeated_from_a_damaged_report_or_for_runs_that_are_gone() {
             "{page}"
         );
     }
+}
+
+#[test]
+fn a_list_keeps_the_readers_focus_while_it_is_renewed_and_the_ticks_after_going_back() {
+    let test_dir = test_dir();
+    test_dir.call("run scenario.toml --out results/a").exits(0);
+    let site = Site::serve(&test_dir, "");
+    let browser = site.open_in_browser();
+    follow(&browser, "nav a[href='/runs']");
+    browser
+        .eval("document.querySelectorAll('.pick input').forEach(it => { it.click(); it.focus() })");
+    test_dir.call("run scenario.toml --scheme hpcc --out results/b").exits(0);
+    browser.wait_until("document.querySelectorAll('.pick input').length === 3");
+    browser.wait_until("document.activeElement.matches('.pick input:checked')");
+    follow(&browser, "#picked button");
+    browser.eval("history.back()");
+    browser.wait_until("document.querySelectorAll('.pick input:checked').length === 2");
 }

@@ -108,3 +108,10 @@ pub fn assert_shows_hostile_name_as_text(browser: &Browser, selector: &str) {
     assert_eq!(browser.eval("document.querySelectorAll('img[src=x]').length"), 0);
     assert_eq!(browser.complaints(), [""; 0]);
 }
+
+/// The part of an address that ticks every run on the first page of runs.
+pub fn all_picks(site: &Site) -> String {
+    let page = site.get("/runs");
+    let ids = page.split("name=\"run\" value=\"").skip(1).filter_map(|it| it.split('"').next());
+    ids.map(|id| format!("run={id}&")).collect()
+}

@@ -244,3 +244,16 @@ fn a_scheme_that_has_ended_is_printed_while_another_goes_on() {
     );
     assert!(run.printed().is_empty());
 }
+
+#[test]
+fn a_checkpoint_counts_once_if_gpus_hand_it_to_the_one_that_has_their_nic() {
+    let text = "schemes = ['dcqcn']
+        servers = { count = 2, gpus = 8, nics = 2 }
+        topology = { kind = 'rail-optimised', rate = '400Gbps' }
+        storage = { hosts = 4 }
+        training = [{ ranks = 16, bytes = '64KiB', iterations = 2, checkpoint = { bytes = '4MiB' } }]";
+    let scenario: fabric_bench::Scenario = text.parse().unwrap();
+    let (_, seen) = follow(&TestDir::new(), scenario.as_ref(), &[]);
+    let written = seen.last().unwrap().loads.iter().find(|it| it.tag.contains("checkpoint"));
+    assert_eq!(written.unwrap().acked_bytes, written.unwrap().expected_bytes);
+}

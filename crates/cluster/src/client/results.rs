@@ -10,6 +10,7 @@ use std::{fs, io};
 use fabric_durable::STAGING_PREFIX;
 use fabric_engine::RunControl;
 use fabric_records::{Run, ScratchFolder, Summary, ensure_plain_folder};
+use fabric_study::RunSettings;
 use fabric_study::{BUILD, MeasuredRun, Reruns, remake};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -244,6 +245,21 @@ impl Client {
         }
         run.write_summary()?;
         Ok(record)
+    }
+
+    /// Reads the settings of a run from its bundle, unless it has no result or its scenario is not understood.
+    pub async fn settings_of(&self, record: &RunRecord) -> Result<Option<RunSettings>> {
+        let Some(result) = &record.result else { return Ok(None) };
+        let scratch = ScratchFolder::new()?;
+        let (packed, folder) = (scratch.path().join(BUNDLE), scratch.path().join("run"));
+        fs::create_dir(&folder).at(&folder)?;
+        self.download_bundle(result.bundle, &packed, &folder).await?;
+        let path = folder.join(bundle::SCENARIO);
+        let hash_of = |name: &str| {
+            let in_bundle = || Hash::of_file(&folder.join(name)).ok();
+            record.inputs.get(name).copied().or_else(in_bundle).map(|it| it.to_string())
+        };
+        Ok(RunSettings::of(&fs::read_to_string(&path).at(&path)?, hash_of))
     }
 
     /// Writes a stored file to `path`, and checks it.

@@ -35,6 +35,7 @@ pub(crate) fn result(bundle: &str) -> RunResult {
         local_loads: Vec::new(),
         certain_misses: Vec::new(),
         lossless_queues_at_limit: 0,
+        settings_hash: None,
         measuring: None,
     };
     RunResult::new(Hash::of(bundle.as_bytes()), measured)

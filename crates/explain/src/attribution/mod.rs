@@ -35,8 +35,11 @@ mod transfer;
 mod usage;
 
 use fabric_measure::units::Nanos;
-use fabric_measure::{Figure, JobIterations, Metric, Metrics, Provenances, Requirement, Setup};
+use fabric_measure::{
+    Figure, JobIterations, Metric, MetricKey, Metrics, Provenances, Requirement, Setup,
+};
 use fabric_records::{Error, LoadKind};
+use itertools::Itertools;
 
 use super::Analysis;
 use super::keys::{EgressQueue, Span};
@@ -56,13 +59,20 @@ use usage::Query;
 /// The most transfers whose links are examined for one requirement.
 const MAX_TRANSFERS: usize = 64;
 
+/// The most loads whose causes are sought, if several miss one requirement.
+const MAX_LOADS: usize = 4;
+
 /// What is said of a wait for slices that have no rows.
 const WITHOUT_ROWS: &str = "The run is condensed, so it does not show what single slices waited for. \
                             `fabric-bench explain --slices` makes their rows again.";
 
-/// A requirement that a run missed.
+/// A requirement that one load of a run missed, or the run as a whole.
 pub(crate) struct Miss<'a> {
     requirement: &'a Requirement,
+    /// If the requirement is on the worst of all loads, the tag of the one that is meant here.
+    load: Option<&'a str>,
+    /// The job or other part that has the figure, if its tag has several.
+    part: Option<&'a str>,
     figure: f64,
     /// The tag of the load that has the figure.
     tag: Option<&'a str>,
@@ -75,22 +85,44 @@ pub(crate) struct Miss<'a> {
 }
 
 impl<'a> Miss<'a> {
-    /// The requirements of the `setup` that these `metrics` do not meet.
-    pub fn all(setup: &'a Setup, metrics: &Metrics, sources: &'a Provenances) -> Vec<Self> {
-        let missed = |requirement: &'a Requirement| {
-            let key = requirement.key();
-            let is_missed = metrics.meets(requirement, sources) == Some(false);
-            let figure = judged_figure(requirement, metrics, sources).filter(|_| is_missed)?;
-            let source = sources.get(&key);
-            let tag = requirement.load.as_deref().or(source.and_then(|it| it.load.as_deref()));
+    /// The requirements of the `setup` that these `metrics` do not meet. One that several loads miss is there
+    /// for each of them, with the worst first.
+    pub fn all(setup: &'a Setup, metrics: &'a Metrics, sources: &'a Provenances) -> Vec<Self> {
+        let missed = |requirement: &'a Requirement, load: Option<&'a str>| {
+            let tag = load.or(requirement.load.as_deref());
+            let judged = Requirement { load: tag.map(str::to_owned), ..requirement.clone() };
+            let is_missed = metrics.meets(&judged, sources) == Some(false);
+            let figure = judged_figure(&judged, metrics, sources).filter(|_| is_missed)?;
+            let source = sources.get(&judged.key());
+            let tag = tag.or(source.and_then(|it| it.load.as_deref()));
+            let part = source.and_then(|it| it.part.as_deref());
             let queue = source.and_then(|it| it.port.zip(it.priority));
             let host_group = source.and_then(|it| it.host_group);
             let span = source
                 .and_then(|it| it.during_ns)
                 .map(|(from_ns, until_ns)| Span { from_ns, until_ns });
-            Some(Self { requirement, figure, tag, queue, span, host_group })
+            Some(Self { requirement, load, part, figure, tag, queue, span, host_group })
         };
-        setup.requirements.iter().filter_map(missed).collect()
+        let by_load = |requirement: &'a Requirement| {
+            let Some(worst) = missed(requirement, None) else { return Vec::new() };
+            let metric = requirement.metric;
+            // The last two cover all loads together, whichever of them has the last or the most.
+            let is_of_worst_load = requirement.load.is_none()
+                && metric.applies_to_one_load()
+                && !matches!(metric, Metric::LastDelivery | Metric::Undelivered);
+            let Some(tag) = worst.tag.filter(|_| is_of_worst_load) else { return vec![worst] };
+            let part =
+                sources.get(&MetricKey::of_load(tag, metric)).and_then(|it| it.part.as_deref());
+            let keys = metrics.iter().map(|it| it.0).filter(|key| key.metric == metric);
+            let others = keys.filter_map(|key| key.load.as_deref()).filter(|&it| it != tag);
+            let mut others = Vec::from_iter(others.filter_map(|it| missed(requirement, Some(it))));
+            others.sort_by(|a, b| metric.better().lead(a.figure, b.figure).total_cmp(&0.0));
+            // A job's figure is that of one kind of its traffic, which has a tag too.
+            let all = [Self { load: Some(tag), part, ..worst }].into_iter().chain(others);
+            let is_same = |a: &Self, b: &Self| a.figure == b.figure && a.figure.is_normal();
+            all.dedup_by(is_same).take(MAX_LOADS).collect()
+        };
+        setup.requirements.iter().flat_map(by_load).collect()
     }
 
     /// Whether diagnosing it needs the iterations of the run's jobs.
@@ -152,10 +184,16 @@ pub(super) fn inquire(
         }
         Ok(Inquiry {
             requirement: miss.requirement.clone(),
+            load: miss.load.map(str::to_owned),
+            job: miss
+                .part
+                .filter(|_| job.is_some() && cx.run_index.summary.basis().is_packet())
+                .map(str::to_owned),
             figure: miss.figure,
             bound,
             suspects: suspects::of(cx, miss, job, &costs)?,
             other_schemes: suspects::other_schemes(cx, metric),
+            has_pauses: cx.run_index.summary.pause.frames > 0,
             waits: Waits { metric, whole, shares: costs.shares(), examples },
         })
     })

@@ -1,8 +1,10 @@
 //! Lists what a run has that could be to blame for a miss. Reruns then decide which of it is.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use fabric_measure::{Metric, deadlocks};
+use fabric_model::fault::{Fault, FaultKind};
 use fabric_model::ids::NodeId;
 use fabric_model::schemes::AnyScheme;
 use fabric_model::settings::{Balance, Recovery, TimeoutAction};
@@ -16,6 +18,9 @@ use crate::Cause;
 use crate::inquiry::Suspect;
 use crate::reruns::Removal;
 use crate::waits::counts_congestion;
+
+/// So many tables of `[switch.named]` are taken away one by one.
+const MAX_SINGLE_TABLES: usize = 3;
 
 /// The suspects, from the most exceptional to the most ordinary. If the figure is that of one `job`, the
 /// other jobs of its tag are other loads.
@@ -53,24 +58,33 @@ pub(super) fn of(
             suspects.push(Suspect { cause, removal, repairs_drops });
         }
     };
-    let has_faults = !fabric.faults.is_empty() || fabric.topology.cables().any(|it| it.loss > 0.0);
+    let (slow_for_a_while, failures): (Vec<&Fault>, Vec<_>) =
+        fabric.faults.iter().partition(|it| matches!(it.kind, FaultKind::SlowReceiver(_)));
+    let has_faults = !failures.is_empty() || fabric.topology.cables().any(|it| it.loss > 0.0);
     add(has_faults, Cause::Fault, Removal::Faults);
 
     let is_limited = settings.switch.limits_headroom();
     add(is_limited && summary.drops.overflow > 0, Cause::Headroom, Removal::HeadroomLimits);
 
-    let named = Vec::from_iter(settings.switch.named.keys().cloned());
-    add(!named.is_empty(), Cause::OddSwitch, Removal::NamedSwitches(named));
+    for tables in named_tables(cx) {
+        add(true, Cause::OddSwitch, Removal::NamedSwitches(tables));
+    }
 
     // Needless resends make a run so erratic that taking any small trouble away can seem to help.
     add(may_time_out_early(cx)?, Cause::EarlyTimeouts, Removal::EarlyTimeouts);
 
+    // A slow sender of the load holds up its ACKs, and a slow host elsewhere may pause its path.
+    let ends = FxHashSet::from_iter(pairs.iter().flat_map(|&(src, dst)| [src, dst]));
     let slow = settings.nic.slow_receivers.iter().enumerate();
-    let own = slow.filter(|(_, it)| {
-        pairs.iter().any(|&(_, dst)| it.hosts.0.iter().any(|ids| ids.contains(&dst)))
-    });
-    let own = Vec::from_iter(own.map(|(position, _)| position));
+    let own = slow
+        .clone()
+        .filter(|(_, it)| ends.iter().any(|end| it.hosts.0.iter().any(|ids| ids.contains(end))));
+    let mut own = Vec::from_iter(own.map(|(position, _)| position));
+    if own.is_empty() && waits.amount(Cause::SlowReceiver) > 0.0 {
+        own.extend(slow.map(|(position, _)| position));
+    }
     add(!own.is_empty(), Cause::SlowReceiver, Removal::SlowReceivers(own));
+    add(!slow_for_a_while.is_empty(), Cause::SlowReceiver, Removal::SlowReceiverFaults);
 
     let has_stragglers = has_stragglers(&fabric.loads);
     add(has_stragglers, Cause::Straggler, Removal::Stragglers);
@@ -109,6 +123,33 @@ pub(super) fn of(
         add(true, cause, removal);
     }
     Ok(suspects)
+}
+
+/// The groups of tables of `[switch.named]` that are taken away together. One table may help and another harm, so
+/// those of the switches that paused and queued most are tried singly, and an import's many others as one.
+fn named_tables(cx: &Context) -> Vec<Vec<String>> {
+    let names = cx.fabric.settings.switch.named.keys();
+    let mut congestion =
+        BTreeMap::from_iter(names.map(|name| (name.as_str(), (false, 0u64, 0u64))));
+    for port in
+        cx.run_index.records.ports.iter().filter(|_| !cx.fabric.settings.switch.named.is_empty())
+    {
+        let switch = NodeId(port.node);
+        let is_known = switch.index() < cx.fabric.topology.node_count();
+        let Some(table) = is_known.then(|| cx.fabric.named_table(switch)).flatten() else {
+            continue;
+        };
+        let (lacks_ecn, pauses, queue) = congestion.entry(table.name).or_default();
+        *lacks_ecn |= port.peak_queue_bytes > 0 && cx.fabric.key_that_stops_ecn(switch).is_some();
+        *pauses = pauses.saturating_add(port.pause_frames_sent);
+        *queue = port.peak_queue_bytes.max(*queue);
+    }
+    let mut tables = Vec::from_iter(congestion);
+    tables.sort_by_key(|it| Reverse(it.1));
+    let mut names = tables.into_iter().map(|(name, _)| name.to_owned());
+    let mut groups = Vec::from_iter(names.by_ref().take(MAX_SINGLE_TABLES).map(|it| vec![it]));
+    groups.extend(Some(Vec::from_iter(names)).filter(|rest| !rest.is_empty()));
+    groups
 }
 
 fn has_stragglers(loads: &[Load]) -> bool {

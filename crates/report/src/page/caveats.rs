@@ -14,6 +14,8 @@ pub enum Windows {
     HaveCorrected,
     /// It shows what happened when or where, which only the fluid model knows of the whole run.
     HaveLeft,
+    /// It has figures of both kinds, and those that the windows have corrected bear the sign of an estimate.
+    HaveCorrectedSome,
 }
 
 /// The section shows what these `metrics` are taken from, so their estimates are given beside it.
@@ -29,6 +31,7 @@ pub fn above(comparison: &Comparison, metrics: &[Metric], windows: Windows) -> M
             aside.fluid {
                 "This section is drawn from the fluid model" (for_some)
                 @if has_windows && windows == Windows::HaveCorrected { ", with the corrections of the windows. " }
+                @else if has_windows && windows == Windows::HaveCorrectedSome { ", and the windows have corrected only the figures with a ~. " }
                 @else { ", and no packets have corrected it. " }
                 @for &metric in metrics { (estimates(comparison, metric.into()).unwrap_or_default()) }
             }

@@ -80,7 +80,13 @@ fn metric_row(change: &Change) -> Markup {
     let class = match (change.evidence, change.direction) {
         (Evidence::BeyondNoise, Direction::Better) => "good sure",
         (Evidence::BeyondNoise, _) => "bad sure",
-        (Evidence::OnEverySeed | Evidence::TooFewSeeds | Evidence::OneSided, _) => "warn",
+        (
+            Evidence::OnEverySeed
+            | Evidence::TooFewSeeds
+            | Evidence::OneSided
+            | Evidence::Unfinished,
+            _,
+        ) => "warn",
         _ => "quiet",
     };
     let detail =

@@ -90,7 +90,7 @@ pub fn html(comparison: &Comparison) -> String {
         from_tables(why::section(comparison), &[]),
         scorecard::section(comparison),
         appendix::assumptions(comparison),
-        from_tables(appendix::figures(comparison), &[]),
+        with_caveats(appendix::figures(comparison), &[], caveats::Windows::HaveCorrectedSome),
         from_tables(super::counters::section(comparison), &[]),
     ];
     let sections = Vec::from_iter(sections.into_iter().flatten());

@@ -226,7 +226,7 @@ fn promise(variant: &Variant, promise: Promise) -> Markup {
             span.warn { "not judged" small { (on(seeds - findings.len())) } }
         } @else if promise == Promise::NoDrops && is_pfc_off {
             span { "does not apply" small { " PFC is off" } }
-        } @else if variant.has_fluid_tables() {
+        } @else if variant.has_fluid_tables() && variant.measured().any(|it| it.0.sampling.is_some()) {
             span.warn { "kept" small { " where packets were simulated" } }
         } @else {
             span.good title=[findings.first().filter(|_| seeds == 1).map(|it| &it.evidence)] { "✓ kept" }

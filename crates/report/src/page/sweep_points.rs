@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use fabric_measure::phrases::{counted, listed};
 use fabric_measure::{Figure, Metric, MetricKey, Requirement};
 use fabric_verdict::{
-    Assessment, Gap, LOSSES, RankKey, RelativeRank, RequirementStatus, estimates_sentence,
-    overall_status,
+    Assessment, Gap, LOSSES, OverSeeds, RankKey, RelativeRank, RequirementStatus,
+    estimates_sentence, overall_status,
 };
 use itertools::Itertools;
 
@@ -118,13 +118,11 @@ impl Sweep {
             .collect_vec();
         let is_behind = |assessment: &Assessment| {
             let key = assessment.requirement.key();
-            let figures = |side: usize| pairs.iter().map(|it| it[side].metrics.get(&key)).collect();
-            let (Some::<Vec<_>>(theirs), Some::<Vec<_>>(ours)) = (figures(0), figures(1)) else {
-                return true;
+            let of_side = |side: usize| {
+                OverSeeds::of(&key, pairs.iter().map(|it| (&it[side].metrics, &it[side].sources)))
             };
-            let sources = [0, 1].map(|side| pairs.iter().map(move |it| &it[side].sources));
-            let gap = Gap::paired(&key, &theirs, &ours, best.assessments.len())
-                .allowing_for_estimates(sources);
+            let (Some(theirs), Some(ours)) = (of_side(0), of_side(1)) else { return true };
+            let gap = Gap::between(&theirs, &ours, best.assessments.len());
             gap.lead == RelativeRank::Behind && gap.is_difference()
         };
         pairs.is_empty() || !best.assessments.iter().any(is_behind)

@@ -44,6 +44,7 @@ pub fn metric_cells(change: &Change) -> [String; 5] {
         Evidence::WithinError => "intervals overlap".to_owned(),
         Evidence::TooFewSeeds => format!("{way}, or luck"),
         Evidence::OneSided => "on one side only".to_owned(),
+        Evidence::Unfinished => "cannot be compared".to_owned(),
     };
     [change.title.clone(), figure(&change.before), figure(&change.after), by, finding]
 }
@@ -130,6 +131,12 @@ pub fn differences_text(differences: &Differences) -> String {
 }
 
 fn setting(Difference { key, from, to }: &Difference) -> Vec<String> {
-    let [from, to] = [from, to].map(|it| shortened(it, MAX_VALUE_WIDTH));
+    // Two long values are shown from a little before the place where they differ.
+    let common = from.chars().zip(to.chars()).take_while(|(a, b)| a == b).count();
+    let skipped = common.saturating_sub(MAX_VALUE_WIDTH / 2);
+    let [from, to] = [from, to].map(|it| {
+        let rest = (skipped > 0).then_some('…').into_iter().chain(it.chars().skip(skipped));
+        shortened(&String::from_iter(rest), MAX_VALUE_WIDTH)
+    });
     wrapped(&format!("{key}: {from} → {to}"), "  ", "    ")
 }

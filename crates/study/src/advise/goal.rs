@@ -187,6 +187,7 @@ pub(crate) mod tests {
             local_loads: Vec::new(),
             certain_misses: Vec::new(),
             lossless_queues_at_limit: 0,
+            settings_hash: None,
             measuring: None,
         }
     }

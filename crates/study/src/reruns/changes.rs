@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use fabric_explain::{Removal, Rerun};
 use fabric_model::Experiment;
+use fabric_model::fault::FaultKind;
 use fabric_model::schemes::AnyScheme;
 use fabric_model::settings::{Balance, Headroom, PathSelection, Recovery, Settings, TimeoutAction};
 use fabric_model::topology::Topology;
@@ -38,7 +39,7 @@ pub(super) fn apply(
     for removal in &rerun.without {
         match removal {
             Removal::Faults => {
-                faults.clear();
+                faults.retain(|it| matches!(it.kind, FaultKind::SlowReceiver(_)));
                 topology.remove_loss();
             }
             Removal::HeadroomLimits => give_headroom(&mut settings, &topology, original),
@@ -46,6 +47,9 @@ pub(super) fn apply(
                 let all = settings.nic.slow_receivers.drain(..).enumerate();
                 let kept = all.filter(|(position, _)| !entries.contains(position));
                 settings.nic.slow_receivers = kept.map(|(_, entry)| entry).collect();
+            }
+            Removal::SlowReceiverFaults => {
+                faults.retain(|it| !matches!(it.kind, FaultKind::SlowReceiver(_)));
             }
             Removal::NamedSwitches(names) => {
                 settings.switch.named.retain(|it, _| !names.contains(it))

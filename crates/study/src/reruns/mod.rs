@@ -13,7 +13,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use fabric_engine::{Placement, RunControl, RunOutput};
 use fabric_explain::{Inquiry, IterationEnds, Rerun, RerunFigures, Reruns};
-use fabric_measure::{JobIterations, Metrics, Requirement, Setup, load_scenario};
+use fabric_measure::metrics::Measures;
+use fabric_measure::{JobIterations, Requirement, Setup, load_scenario};
 use fabric_model::Experiment;
 use fabric_records::{Records, Run, RunWriter, ScratchFolder, Summary};
 use fabric_verdict::Termination;
@@ -120,7 +121,7 @@ impl<'a> Repeater<'a> {
         should_stop: &'a AtomicBool,
     ) -> Result<Self, Error> {
         let scenario = load_scenario(run)?;
-        let requirements = inquiries.iter().map(|it| it.requirement.clone()).collect();
+        let requirements = inquiries.iter().map(|it| it.judged()).collect();
         let setup = Setup { requirements, ..Setup::given(&scenario, run)? };
         let original = scenario.build(&run.summary.scheme, run.summary.seed)?;
         let requirements = scenario.requirements().to_vec();
@@ -192,7 +193,9 @@ impl<'a> Repeater<'a> {
         };
         let ended = self.simulate(&experiment, placement, |summary, records| {
             let setup = Setup { fabric: experiment.fabric.clone(), ..self.setup.clone() };
-            Ok(Metrics::of(summary, records, Some(&setup))?)
+            let Measures { metrics, sources, of_jobs, .. } =
+                Measures::of(summary, records, Some(&setup))?;
+            Ok(RerunFigures(metrics, sources, of_jobs))
         })?;
         Ok(ended.map(|(_, figures)| figures))
     }

@@ -1,8 +1,10 @@
 //! Counts the payload that each load has had acknowledged.
 
+use std::collections::BTreeSet;
+
 use fabric_model::Experiment;
-use fabric_model::ids::{MessageId, TagId};
-use fabric_model::record::{Ending, Event};
+use fabric_model::ids::{MessageId, NodeId, TagId};
+use fabric_model::record::{Ending, Event, Record};
 use fabric_model::workload::{Load, LoadKind};
 use fabric_records::LoadSoFar;
 
@@ -18,17 +20,31 @@ pub(super) struct LoadRows {
     of_tags: Vec<Option<usize>>,
     /// The first message id and the row of each generated load, in order.
     of_ids: Vec<(MessageId, usize)>,
+    /// The tag, the writer and the relay of the blocks that a GPU without a NIC hands on. They count when they reach storage.
+    to_relays: BTreeSet<(TagId, NodeId, NodeId)>,
 }
 
 impl LoadRows {
     pub fn of(experiment: &Experiment) -> Self {
         let of_tags = vec![None; experiment.tags.len()];
-        let mut all = Self { rows: Vec::new(), of_tags, of_ids: Vec::new() };
+        let mut all =
+            Self { rows: Vec::new(), of_tags, of_ids: Vec::new(), to_relays: BTreeSet::new() };
         for load @ Load { tag, first_id, kind, .. } in &experiment.fabric.loads {
             let row = all.expect(experiment, *tag, experiment.expected_payload_of(load) as u64);
             all.of_ids.push((*first_id, row));
-            if let LoadKind::Job(job) = kind {
-                job.tags.iter().for_each(|it| _ = all.of_tags[it.0 as usize].get_or_insert(row));
+            let (storage, tags) = match kind {
+                LoadKind::Job(job) => {
+                    job.tags
+                        .iter()
+                        .for_each(|it| _ = all.of_tags[it.0 as usize].get_or_insert(row));
+                    let tags = job.writes().map(|(_, op, _)| job.tag(load, op.traffic));
+                    (job.storage(), BTreeSet::from_iter(tags))
+                }
+                LoadKind::Writes(writes) => (&writes.storage, BTreeSet::from([*tag])),
+                _ => continue,
+            };
+            for tag in tags {
+                all.to_relays.extend(storage.relays.iter().map(|(&from, &to)| (tag, from, to)));
             }
         }
         for flow in experiment.flows.iter() {
@@ -54,17 +70,19 @@ impl LoadRows {
         row
     }
 
-    /// Adds any payload that an `event` acknowledges to the `acked_bytes` of its row.
+    /// Adds any payload that a `record` acknowledges to the `acked_bytes` of its row.
     #[inline]
-    pub fn count(&self, event: &Event, acked_bytes: &mut [u64]) {
+    pub fn count(&self, record: &Record, acked_bytes: &mut [u64]) {
         let mut add = |row: Option<usize>, bytes: u64| {
             if let Some(sum) = row.and_then(|row| acked_bytes.get_mut(row)) {
                 *sum = sum.saturating_add(bytes);
             }
         };
         let of_tag = |tag: TagId| self.of_tags.get(tag.0 as usize).copied().flatten();
-        match event {
-            Event::Ended { message, ending: Ending::Acked, .. } => {
+        match &record.event {
+            Event::Ended { message, ending: Ending::Acked, .. }
+                if !self.to_relays.contains(&(message.tag, record.node, message.dst)) =>
+            {
                 add(of_tag(message.tag), message.bytes.0);
             }
             Event::SlicesEnded(slices) => add(of_tag(slices.first.tag), slices.first.bytes.0),

@@ -109,7 +109,7 @@ impl Observer for Tracker {
         let State { counts, watch } = &mut *self.state();
         for record in pieces.iter().copied().flatten() {
             counts.until = counts.until.max(record.at);
-            self.loads.count(&record.event, &mut counts.acked_bytes);
+            self.loads.count(record, &mut counts.acked_bytes);
             counts.mishaps.add(record);
             if let Event::Trimmed(trims) = &record.event {
                 counts.trimmed_packets =

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use fabric_measure::{MetricKey, maximum_note};
-use fabric_verdict::{Assessment, Gap, RelativeRank, RequirementStatus};
+use fabric_verdict::{Assessment, Gap, OverSeeds, RelativeRank, RequirementStatus};
 use serde::Serialize;
 
 use crate::MeasuredRun;
@@ -57,13 +57,11 @@ impl Confirmation {
         };
         let metrics = goal.metrics();
         let gap = |key: &MetricKey| {
-            let figures = |runs: &[&MeasuredRun]| -> Option<Vec<_>> {
-                runs.iter().map(|run| run.metrics.get(key)).collect()
-            };
-            let gap = Gap::paired(key, &figures(winner)?, &figures(defaults)?, metrics.len());
-            let sources = || [winner, defaults].map(|runs| runs.iter().map(|run| &run.sources));
-            let note = maximum_note(key, sources().into_iter().rev().flatten());
-            Some(gap.allowing_for_estimates(sources()).with_note(note))
+            let [own, others] = [winner, defaults].map(|runs| {
+                OverSeeds::of(key, runs.iter().map(|run| (&run.metrics, &run.sources)))
+            });
+            let note = maximum_note(key, defaults.iter().chain(winner).map(|run| &run.sources));
+            Some(Gap::between(&own?, &others?, metrics.len()).with_note(note))
         };
         let mut gaps: Vec<_> = metrics.iter().filter_map(gap).collect();
         Gap::allow_for_luck(&mut gaps, winner.len());

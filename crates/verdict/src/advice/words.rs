@@ -1,7 +1,7 @@
 //! The sentences that the terminal and the page share.
 
 use fabric_measure::phrases::{counted, listed};
-use fabric_measure::{Provenances, show};
+use fabric_measure::show;
 use fabric_model::hardware::Availability;
 use itertools::Itertools;
 use thousands::Separable;
@@ -10,7 +10,7 @@ use super::{
     Advice, AdvisedChange, ChangeClass, Configuration, Confirmation, Evaluation, Impossibility,
     NotExported, Outcome, Stress, StressTest, Worth,
 };
-use crate::{Assessment, Gap, RequirementStatus, requirement_title};
+use crate::{Assessment, Gap, OverSeeds, RequirementStatus, requirement_title};
 
 impl Advice {
     /// The answer in one sentence, worked out from the other fields.
@@ -194,13 +194,10 @@ fn losses(with: &Evaluation, without: &Evaluation) -> Option<String> {
         let before = with.requirements.iter().find(|it| it.requirement == after.requirement)?;
         let subject = after.requirement.key().title();
         let (worse, better) = (figure(after), figure(before));
-        let gap = after.worst.zip(before.worst).map(|(worse, better)| {
-            let key = after.requirement.key();
-            let sources =
-                [after, before].map(|it| Provenances::from([(key.clone(), it.source.clone())]));
-            Gap::paired(&key, &[worse.0], &[better.0], 1)
-                .allowing_for_estimates(sources.each_ref().map(std::iter::once))
+        let [own, other] = [after, before].map(|it| {
+            OverSeeds::of_figures(&it.requirement.key(), [(it.worst?.0, Some(&it.source))])
         });
+        let gap = own.zip(other).map(|(own, other)| Gap::between(&own, &other, 1));
         let remark = match after.status {
             _ if gap.is_some_and(|it| it.is_within_error) => ", though their intervals overlap",
             RequirementStatus::Unsure => ", which is too near the limit to tell",

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use fabric_measure::{Figure, MetricKey, Provenance, maximum_note, with_note};
+use fabric_measure::{Figure, MetricKey, maximum_note, with_note};
 use itertools::Itertools;
 use serde::Serialize;
 
 use super::ComparedRun;
-use crate::gap::MIN_SEEDS_IF_SURE;
-use crate::{Gap, RelativeRank, ShownFigure, part_measured, typical};
+use crate::gap::{Covers, MIN_SEEDS_IF_SURE};
+use crate::{Gap, OverSeeds, RelativeRank, ShownFigure, part_measured};
 
 /// One metric before and after.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -23,7 +23,8 @@ pub struct Change {
     pub before: Option<TypicalFigure>,
     /// The figure after, unless some run lacks it.
     pub after: Option<TypicalFigure>,
-    /// The second less the first, in the metric's unit, if both are finite.
+    /// The second less the first, in the metric's unit. If neither side finished on every seed, it is the change
+    /// in what did finish.
     pub change: Option<f64>,
     /// That change as a share of the first, unless the first is zero.
     pub relative_change: Option<f64>,
@@ -42,6 +43,8 @@ pub struct TypicalFigure {
     pub figure: Figure,
     /// If it is an estimate, the range in which the figure of packet runs is expected.
     pub interval: Option<[Figure; 2]>,
+    /// On how many seeds its load did not finish.
+    pub unfinished_seeds: usize,
     /// The figure in words.
     pub text: String,
     /// The engine and the interval of an estimate, in words.
@@ -81,32 +84,29 @@ pub enum Evidence {
     TooFewSeeds,
     /// Only one side has the figure on every seed.
     OneSided,
+    /// On no seed did anything finish on both sides.
+    Unfinished,
 }
 
-fn figures(key: &MetricKey, runs: &[&ComparedRun]) -> Option<Vec<f64>> {
-    runs.iter().map(|run| run.figures.metrics.get(key.clone())).collect()
+fn over_seeds<'a>(key: &MetricKey, runs: &[&'a ComparedRun]) -> Option<OverSeeds<'a>> {
+    OverSeeds::of(key, runs.iter().map(|run| (&run.figures.metrics, &run.figures.sources)))
 }
 
 impl TypicalFigure {
     /// That of some `runs`, unless one of them lacks the figure.
     pub fn of(key: &MetricKey, runs: &[&ComparedRun]) -> Option<Self> {
-        let (metric, all) = (key.metric, figures(key, runs).filter(|it| !it.is_empty())?);
-        let sources = Vec::from_iter(runs.iter().map(|run| run.figures.sources.get(key)));
-        let intervals = sources.iter().map(|source| source.and_then(|it| it.interval));
-        let end = |end: usize| {
-            let ends = intervals.clone().zip(&all).map(|(it, &own)| it.map_or(own, |it| it[end].0));
-            Figure(typical(metric, &Vec::from_iter(ends)))
-        };
-        let source = Provenance {
-            basis: sources.iter().flatten().map(|it| it.basis).max().unwrap_or_default(),
-            interval: intervals.clone().flatten().next().map(|_| [end(0), end(1)]),
-            never_finished: sources.iter().flatten().find_map(|it| it.never_finished),
-            ..Provenance::default()
-        };
-        let figure = typical(metric, &all);
+        let seeds = over_seeds(key, runs)?;
+        let (figure, source) = seeds.typical();
         let ShownFigure { text, interval: basis, .. } =
-            ShownFigure::of(metric, figure, Some(&source));
-        Some(Self { figure: Figure(figure), interval: source.interval, text, basis })
+            ShownFigure::of(key.metric, figure, Some(&source));
+        let unfinished_seeds = seeds.unfinished_count();
+        Some(Self {
+            figure: Figure(figure),
+            interval: source.interval,
+            unfinished_seeds,
+            text,
+            basis,
+        })
     }
 }
 
@@ -120,27 +120,31 @@ impl Change {
         let runs = [before, after].concat();
         let keys = keys_to_show(&runs);
         let differing = keys.iter().filter_map(|&key| {
-            let (earlier, later) = (figures(key, before)?, figures(key, after)?);
-            let has_estimates =
-                |run: &&ComparedRun| run.figures.sources.get(key).is_some_and(crate::is_estimate);
-            (earlier != later || runs.iter().any(has_estimates) && !is_same_run(before, after))
-                .then_some((key, earlier, later))
+            let both = [over_seeds(key, after)?, over_seeds(key, before)?];
+            // Equal estimates, and equally unfinished loads, may still hide a change.
+            let may_hide = both.iter().any(|it| it.has_estimates() || it.unfinished_count() > 0);
+            (both[0].figures() != both[1].figures() || may_hide && !is_same_run(before, after))
+                .then_some(both)
         });
         let differing = Vec::from_iter(differing);
         let gaps_in = |family| {
-            Vec::from_iter(differing.iter().map(|(key, earlier, later)| {
-                let sources = [after, before].map(|runs| runs.iter().map(|it| &it.figures.sources));
-                Gap::paired(key, later, earlier, family).allowing_for_estimates(sources)
-            }))
+            Vec::from_iter(
+                differing.iter().map(|[later, earlier]| Gap::between(later, earlier, family)),
+            )
         };
         let mut gaps = with_few_false_discoveries(differing.len(), gaps_in);
         Gap::allow_for_luck(&mut gaps, before.len());
         let change = |&key: &&MetricKey| {
             let gap = gaps.iter().find(|it| it.key() == *key);
             let [earlier, later] = [before, after].map(|runs| TypicalFigure::of(key, runs));
-            let both = earlier.as_ref().zip(later.as_ref()).map(|(a, b)| (a.figure.0, b.figure.0));
+            let both = match gap {
+                Some(gap) => Some((gap.leader.0, gap.figure.0)),
+                None => earlier.as_ref().zip(later.as_ref()).map(|(a, b)| (a.figure.0, b.figure.0)),
+            };
             let change = both.map(|(a, b)| b - a).filter(|it| it.is_finite());
-            let note = maximum_note(key, runs.iter().map(|it| &it.figures.sources));
+            let note = gap.and_then(|it| it.note.clone());
+            let note =
+                note.or_else(|| maximum_note(key, runs.iter().map(|it| &it.figures.sources)));
             Self {
                 key: key.clone(),
                 title: with_note(key.title(), note.as_deref().or(part_measured(key.metric))),
@@ -158,7 +162,7 @@ impl Change {
                 evidence: match (both, gap) {
                     (None, _) => Evidence::OneSided,
                     (_, None) => Evidence::Identical,
-                    (_, Some(gap)) => evidence(gap, before.len(), are_paired),
+                    (_, Some(gap)) => evidence(gap, are_paired),
                 },
                 before: earlier,
                 after: later,
@@ -168,7 +172,6 @@ impl Change {
     }
 }
 
-/// Equal estimates of different runs may still hide a change.
 fn is_same_run(before: &[&ComparedRun], after: &[&ComparedRun]) -> bool {
     let is_same = |(a, b): (&&ComparedRun, &&ComparedRun)| {
         a.summary.digest == b.summary.digest && a.settings == b.settings
@@ -176,11 +179,12 @@ fn is_same_run(before: &[&ComparedRun], after: &[&ComparedRun]) -> bool {
     before.iter().zip(after).all(is_same)
 }
 
-fn evidence(gap: &Gap, seeds: usize, are_paired: bool) -> Evidence {
+fn evidence(gap: &Gap, are_paired: bool) -> Evidence {
     match gap.lead {
+        _ if gap.covers == Covers::Nothing => Evidence::Unfinished,
         _ if gap.is_within_error => Evidence::WithinError,
         RelativeRank::Tied => Evidence::Negligible,
-        _ if seeds < MIN_SEEDS_IF_SURE => Evidence::TooFewSeeds,
+        _ if gap.seeds < MIN_SEEDS_IF_SURE => Evidence::TooFewSeeds,
         _ if gap.is_sure => Evidence::BeyondNoise,
         _ if gap.is_wide_on_every_seed && are_paired => Evidence::OnEverySeed,
         _ => Evidence::WithinNoise,

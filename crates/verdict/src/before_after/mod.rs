@@ -1,6 +1,7 @@
 //! What has changed between two sets of runs, and whether that is more than luck. `docs/compare.md` gives the rules.
 
 mod change;
+mod outcome;
 mod pairing;
 mod words;
 
@@ -10,7 +11,7 @@ use fabric_records::Summary;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::{Assessment, Termination, requirement_title};
+use crate::{RunResult, SchemeResult, Termination, Verdict};
 pub use change::{Change, Direction, Evidence, TypicalFigure};
 pub use fabric_scenario::{Difference, RunSettings};
 pub use pairing::Seeds;
@@ -26,10 +27,13 @@ pub struct RunFigures {
     pub metrics: Metrics,
     /// What those were taken from.
     pub sources: Provenances,
+    /// The promises that it broke, by name.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub broken_promises: Vec<String>,
 }
 
 /// One run, as far as it is compared.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ComparedRun {
     /// Its summary.
     pub summary: Summary,
@@ -37,7 +41,7 @@ pub struct ComparedRun {
     pub figures: RunFigures,
     /// What it was given, if that can be read.
     pub settings: Option<RunSettings>,
-    /// What its scenario requires.
+    /// What the verdict of its side holds it to.
     pub requirements: Vec<Requirement>,
 }
 
@@ -54,7 +58,7 @@ pub fn has_result(summary: &Summary) -> bool {
 }
 
 /// The runs from before a change, or those from after it. A scheme has the same settings in all, and each seed once.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Side {
     /// What the user calls it, such as its folder.
     pub name: String,
@@ -98,7 +102,7 @@ pub struct SchemeDifferences {
     pub metrics: Vec<Change>,
 }
 
-/// Both sides against one requirement, each on the worst of the seeds that are compared.
+/// Both sides against one requirement, each on the worst of all its seeds, as in its own verdict.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct MarkChange {
     /// The requirement in words.
@@ -133,6 +137,16 @@ impl Side {
         let own = self.runs.iter().filter(|it| it.has_result() && it.summary.scheme == scheme);
         own.sorted_by_key(|it| it.summary.seed).collect()
     }
+
+    /// All the runs of a `scheme`, as a verdict takes them.
+    fn judged_runs(&self, scheme: &str) -> Vec<RunResult> {
+        let own = self.runs.iter().filter(|it| it.summary.scheme == scheme);
+        let judged = |run: &ComparedRun| {
+            let RunFigures { metrics, sources, broken_promises, .. } = run.figures.clone();
+            RunResult::new(&run.summary, metrics, sources, Vec::new(), broken_promises)
+        };
+        own.map(judged).collect()
+    }
 }
 
 impl Differences {
@@ -155,9 +169,7 @@ impl Differences {
                 before.name, after.name
             )));
         }
-        let of_pair = |&(a, b): &(&str, &str)| {
-            SchemeDifferences::of([before.results_of(a), after.results_of(b)])
-        };
+        let of_pair = |&(a, b): &(&str, &str)| SchemeDifferences::of([(before, a), (after, b)]);
         let mut schemes = Vec::from_iter(pairs.iter().map(of_pair));
         let mut settings = schemes[0].settings.clone();
         settings.retain(|it| schemes.iter().all(|scheme| scheme.settings.contains(it)));
@@ -179,29 +191,33 @@ impl Differences {
 }
 
 impl SchemeDifferences {
-    fn of(sides: [Vec<&ComparedRun>; 2]) -> Self {
-        let (seeds, [before, after]) = Seeds::choose(sides);
+    /// Compares a scheme of each side. The changes need equal seeds, but the marks are those of all its runs.
+    fn of(sides: [(&Side, &str); 2]) -> Self {
+        let (seeds, [before, after]) = Seeds::choose(sides.map(|(it, label)| it.results_of(label)));
         let settings = before[0].settings.as_ref().zip(after[0].settings.as_ref());
-        let mark = |requirement| {
-            let marks = [&before, &after].map(|runs| {
-                let figures = runs.iter().map(|it| (&it.figures.metrics, &it.figures.sources));
-                Assessment::of(requirement, &Vec::from_iter(figures))
-            });
-            MarkChange {
-                requirement: requirement_title(requirement),
-                before: marks[0].status,
-                after: marks[1].status,
-                figures: marks.map(|it| it.figure().map(|figure| figure.text)),
-            }
-        };
+        let requirements = &after[0].requirements;
+        let runs = sides.map(|(side, label)| side.judged_runs(label));
+        let results: [SchemeResult; 2] =
+            runs.each_ref().map(|runs| Verdict::of(runs, requirements).schemes.remove(0));
+        let marks = results[0].requirements.iter().zip(&results[1].requirements);
+        let marks = marks.map(|(before, after)| MarkChange {
+            requirement: after.title(),
+            before: before.status,
+            after: after.status,
+            figures: [before, after].map(|it| it.figure().map(|figure| figure.text)),
+        });
         let metrics = Change::all(&before, &after, seeds.are_paired);
+        let sentences = outcome::sentences(&results, &runs[0]);
         Self {
             before: before[0].summary.scheme.clone(),
             after: after[0].summary.scheme.clone(),
-            summary: words::summary(&metrics, &after[0].requirements),
+            summary: sentences
+                .into_iter()
+                .chain([words::summary(&metrics, requirements)])
+                .join(" "),
             seeds,
             settings: settings.map(|(before, after)| before.differences(after)).unwrap_or_default(),
-            requirements: after[0].requirements.iter().map(mark).collect(),
+            requirements: marks.collect(),
             metrics,
         }
     }

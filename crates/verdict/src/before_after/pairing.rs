@@ -55,8 +55,11 @@ impl Seeds {
         };
         match self.unused {
             0 => {}
-            1 => text += " One more run has no match, and is left out.",
-            unused => text += &format!(" Another {unused} runs have no match, and are left out."),
+            1 => text += " One more run has no match, and counts only for the marks.",
+            unused => {
+                text +=
+                    &format!(" Another {unused} runs have no match, and count only for the marks.")
+            }
         }
         text
     }

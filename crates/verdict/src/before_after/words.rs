@@ -35,7 +35,9 @@ pub(super) fn summary(changes: &[Change], requirements: &[Requirement]) -> Strin
         _ if has(Evidence::WithinNoise) || has(Evidence::OnEverySeed) => {
             sentences.push("No change is shown to exceed the noise between seeds.".to_owned());
         }
-        _ if has(Evidence::WithinError) => sentences.push("No change is shown.".to_owned()),
+        _ if has(Evidence::WithinError) || has(Evidence::Unfinished) => {
+            sentences.push("No change is shown.".to_owned())
+        }
         _ => sentences.push("No figure of both sides changes by more than 1%.".to_owned()),
     }
     sentences
@@ -47,6 +49,9 @@ pub(super) fn summary(changes: &[Change], requirements: &[Requirement]) -> Strin
         let figures = counted(within_error as u64, "figure");
         sentences.push(format!("The estimates are too rough to show a change in {figures}."));
     }
+    let unfinished = changes.iter().filter(|it| it.evidence == Evidence::Unfinished);
+    let unfinished = listed_briefly(unfinished.map(|it| it.key.title()));
+    sentences.extend(unfinished.map(|it| format!("Too little finished to compare {it}.")));
     sentences.join(" ")
 }
 

@@ -167,7 +167,8 @@ impl Source for Folder {
             compared.requirements.clone_from(&scope.requirements);
         }
         let entry = marked(self.measurer.highlights(&run), run, &index);
-        Ok(PickedRun { entry, has_report: compared.is_some(), compared, warning })
+        let settings_hash = compared.as_ref().and_then(|it| Some(it.settings.as_ref()?.hash()));
+        Ok(PickedRun { entry, has_report: compared.is_some(), compared, settings_hash, warning })
     }
 
     fn runs_report(&self, ids: &[String]) -> Result<String> {

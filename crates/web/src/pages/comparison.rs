@@ -11,10 +11,13 @@ use crate::source::{PickedRun, RunEntry};
 pub fn comparison(runs: &[PickedRun]) -> Content {
     let groups = groups(runs);
     let sides = Vec::from_iter(groups.iter().map(|it| side(it)));
-    let reversed = groups.iter().rev().flatten().copied();
+    let is_on_a_side =
+        |run: &&PickedRun| groups.iter().flatten().any(|it| it.entry.id == run.entry.id);
+    let reversed =
+        groups.iter().rev().flatten().copied().chain(runs.iter().filter(|it| !is_on_a_side(it)));
     let body = html! {
         p {
-            @if runs.iter().all(|run| run.has_report) {
+            @if runs.iter().all(|run| run.has_report) && can_share_a_report(runs) {
                 a.button href={ "/report?" (picks(runs.iter())) } title="A report ranks schemes, so its runs must share their fabric and load" { "Report" } " "
             }
             @if groups.len() > 1 { a #swap href={ "/compare?" (picks(reversed)) } { "Swap before and after" } }
@@ -59,22 +62,43 @@ fn picks<'a>(runs: impl Iterator<Item = &'a PickedRun>) -> String {
 /// Joins the `runs` that differ only in their seeds. If all do, the reader must mean to compare those seeds.
 fn groups(runs: &[PickedRun]) -> Vec<Vec<&PickedRun>> {
     let mut groups = Vec::<Vec<&PickedRun>>::new();
-    for run in runs {
+    // A run without a result is on no side.
+    for run in runs.iter().filter(|it| it.compared.is_some()) {
         let is_other_seed = |other: &&PickedRun| {
-            other.entry.seed != run.entry.seed
-                && label(&other.entry) == label(&run.entry)
-                && settings(other) == settings(run)
+            other.entry.seed != run.entry.seed && identity(other) == identity(run)
         };
         match groups.iter_mut().find(|group| group.iter().all(is_other_seed)) {
             Some(group) => group.push(run),
             None => groups.push(vec![run]),
         }
     }
-    if groups.len() == 1 { runs.iter().map(|run| vec![run]).collect() } else { groups }
+    match &groups[..] {
+        [] | [_] => runs.iter().map(|run| vec![run]).collect(),
+        _ => groups,
+    }
 }
 
-fn settings(run: &PickedRun) -> Option<&RunSettings> {
-    run.compared.as_ref()?.settings.as_ref()
+/// Whether the `runs` differ only in their seeds and variants. A label must mean the same settings on every seed.
+fn can_share_a_report(runs: &[PickedRun]) -> bool {
+    let fit = |a: &PickedRun, b: &PickedRun| {
+        let [ours, theirs] =
+            [a, b].map(|it| it.compared.as_ref().and_then(|it| it.settings.as_ref()));
+        let is_seed_of_same = |(a, b): (&RunSettings, _)| {
+            a.differences(b).iter().all(|it| it.key.starts_with("requirements"))
+        };
+        identity(a).1 == identity(b).1
+            && ours.zip(theirs).is_some_and(|(ours, theirs)| ours.shares_fabric_and_load(theirs))
+            && (a.entry.scheme != b.entry.scheme
+                || a.entry.seed != b.entry.seed && ours.zip(theirs).is_some_and(is_seed_of_same))
+    };
+    runs.iter().enumerate().all(|(count, run)| runs[..count].iter().all(|it| fit(it, run)))
+}
+
+/// What the runs of one side share: their settings and their build. A result that an earlier version stored without
+/// its folder has only its label to go by.
+fn identity(run: &PickedRun) -> (String, Option<&str>) {
+    let build = run.compared.as_ref().and_then(|it| it.summary.build.as_deref());
+    (run.settings_hash.clone().unwrap_or_else(|| label(&run.entry)), build)
 }
 
 fn label(run: &RunEntry) -> String {

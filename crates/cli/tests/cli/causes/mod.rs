@@ -1,5 +1,6 @@
 //! Each failed requirement names its cause, in scenarios where the cause was planted.
 
+mod by_load;
 mod campaign;
 mod job_campaign;
 mod jobs;

@@ -164,6 +164,32 @@ fn runs_are_found_by_their_settings_seeds_ids_and_askers_and_compared_across_sea
 }
 
 #[test]
+fn ticked_runs_are_on_one_side_if_they_have_the_same_settings_whoever_asked_for_them() {
+    let cluster = Cluster::new("--servers 1 --workers 1");
+    let ask = |user: &str, out: &str, seeds: &str| {
+        let run = format!("run scenario.toml --scheme hpcc {seeds} --out {out} {}", super::THERE);
+        cluster
+            .test_dir
+            .start_under(&format!("env FABRIC_BENCH_USER={user}"), &run)
+            .wait()
+            .exits(0);
+    };
+    ask("ann", "a", "--seeds 4");
+    ask("bob", "b", "--seeds 2");
+    let scenario = std::fs::read_to_string(cluster.test_dir.path("scenario.toml")).unwrap();
+    cluster.test_dir.write("scenario.toml", format!("nic.qps = 2\n{scenario}"));
+    ask("ann", "edited", "--seed 2 --seeds 4");
+    let file = ClusterFile::read(&cluster.test_dir.path("c/cluster.toml")).unwrap();
+    let browser = Site::at(&file.servers[0], &file.token).open_in_browser();
+    follow(&browser, "nav a[href='/runs']");
+    browser.eval("document.querySelectorAll('.pick input').forEach(it => it.click())");
+    follow(&browser, "#picked button");
+    assert_eq!(browser.texts(".changed-settings code"), ["nic.qps"]);
+    let seeds = browser.texts(".seeds");
+    assert!(seeds.len() == 1 && seeds[0].contains("paired on seeds 2 to 4"), "{seeds:?}");
+}
+
+#[test]
 fn a_clusters_last_verdict_on_automatic_seeds_has_all_of_them() {
     let cluster = Cluster::with_workers(1);
     cluster.test_dir.write(

@@ -76,3 +76,17 @@ fn the_scorecard_of_a_sampled_run_says_where_the_promises_were_checked() {
     let page = read(&test_dir, "o/report.html");
     assert!(page.contains("where packets were simulated") && !page.contains("✓ kept"));
 }
+
+#[test]
+fn a_report_says_that_packets_had_a_part_only_where_they_had() {
+    let test_dir = TestDir::new();
+    for (out, flags) in
+        [("fluid", "--engine fluid"), ("sampled", "--coverage 10% --set max_exact_work=0")]
+    {
+        test_dir
+            .call(&format!("run starter --scheme dcqcn --seeds 1 {flags} --out {out}"))
+            .exits(0);
+    }
+    assert!(!read(&test_dir, "fluid/report.html").contains("where packets were simulated"));
+    assert!(read(&test_dir, "sampled/report.html").contains("corrected only the figures with a ~"));
+}

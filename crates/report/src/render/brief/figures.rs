@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 
 use fabric_measure::phrases::{counted, listed};
-use fabric_measure::text::{MAX_NAME_WIDTH, WIDTH, aligned, clipped, shortened, width};
+use fabric_measure::text::{MAX_NAME_WIDTH, WIDTH, aligned, clipped, printable, shortened, width};
 use fabric_measure::{Figure, show};
 use fabric_scenario::{Metric, MetricKey, Requirement};
 use fabric_verdict::{
@@ -189,10 +189,24 @@ fn label(title: String, key: &MetricKey, comparison: &Comparison, max_width: usi
         (None, Metric::PausedShare) if key.load.is_some() => " (worst)".to_owned(),
         (None, metric) => part_measured(metric).map(|it| format!(" ({it})")).unwrap_or_default(),
     };
-    // The limit is at the end of the title, so it is the subject that is cut.
+    // The limit is at the end of the title, so it is the subject that is cut. A tag tells two rows apart, and
+    // so does a metric's percentile, so a label with a tag loses only the middle of a very long one.
     let (label, subject) = (format!("  {title}{remark}"), key.title());
     let room = max_width.saturating_sub(width(&label) - width(&subject));
-    label.replacen(&subject, &shortened(&subject, room.max(MIN_SUBJECT_WIDTH)), 1)
+    let shorter = match &key.load {
+        Some(tag) => {
+            let letters = Vec::from_iter(printable(tag).chars());
+            let most = room.saturating_sub(width(&subject) - width(tag)).max(MIN_SUBJECT_WIDTH);
+            let tag = match letters.len() > most {
+                true => [&letters[..most / 2], &['…'], &letters[letters.len() - (most - 1) / 2..]]
+                    .concat(),
+                false => letters,
+            };
+            MetricKey::of_load(&String::from_iter(tag), key.metric).title()
+        }
+        None => shortened(&subject, room.max(MIN_SUBJECT_WIDTH)),
+    };
+    label.replacen(&subject, &shorter, 1)
 }
 
 fn cell(assessment: &Assessment) -> String {
