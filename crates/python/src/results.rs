@@ -77,7 +77,8 @@ impl Comparison {
 
     fn runs(&self) -> Vec<RunParts> {
         let parts = |run: &RunResult| {
-            let metrics = run.metrics().iter().map(|(key, figure)| (key.to_string(), figure));
+            let known = run.known_metrics();
+            let metrics = known.iter().map(|(key, figure)| (key.to_string(), figure));
             let keys = run.metrics().iter().map(|(key, _)| key);
             let intervals =
                 keys.filter_map(|key| Some((key.to_string(), run.interval(key)?.into())));

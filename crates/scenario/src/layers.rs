@@ -1,10 +1,13 @@
 //! A request as a list of TOML layers, each of which overrides those before it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
+use fabric_model::settings::CollectiveSchedule;
 use fabric_model::topology::{Tier, Topology};
 use fabric_model::units::Rate;
+use fabric_model::workload::{Load, LoadKind};
+use fabric_model::{Experiment, Fabric};
 
 use crate::document::{TomlNode, UNSET, Value};
 use crate::ecn::{self, LegacyThresholds};
@@ -256,42 +259,99 @@ impl LayerStack {
         Ok(())
     }
 
-    /// Refuses a varied setting of all switches if each tier of the `topology` has its own.
-    pub fn check_varied_switches(
-        &self,
-        in_force: &TomlNode,
-        topology: &Topology,
-    ) -> Result<(), Error> {
-        let mut tiers = vec![(Tier::Leaf, "leaf"), (Tier::Spine, "spine"), (Tier::Core, "core")];
-        tiers.retain(|&(tier, _)| topology.nodes().any(|node| topology.tier(node) == tier));
-        for prefix in ["", "ecn."] {
-            let Some(table) = in_force.get(format!("switch.{prefix}").trim_end_matches('.')) else {
-                continue;
-            };
-            for (key, value) in table.entries()? {
-                let is_set = |name: &str, key: &str| {
-                    let own = in_force.get(&format!("switch.{name}.{prefix}{key}"));
-                    own.is_some_and(|it| match &it.value {
-                        Value::String(text) => text != UNSET,
-                        other => !matches!(other, Value::Table(_)),
+    /// Refuses a varied setting of switches that is in force on no switch of the `fabric`.
+    pub fn check_varied_switches(&self, in_force: &TomlNode, fabric: &Fabric) -> Result<(), Error> {
+        if self.varied.is_empty() {
+            return Ok(());
+        }
+        // For each kind of switch, the tables that it takes its settings from. The first that has a key wins.
+        let switches = fabric.topology.nodes().filter(|&it| !fabric.topology.is_host(it));
+        let chains = BTreeSet::from_iter(switches.map(|switch| {
+            let own = fabric.tables_of(switch).map(|it| match it.tier {
+                Some(_) => vec![it.name],
+                None => vec!["named", it.name],
+            });
+            Vec::from_iter(own.chain([Vec::new()]))
+        }));
+        let node = |table: &[&str], group: Option<&str>| {
+            let mut names = table.iter().copied().chain(group);
+            names.try_fold(in_force.get("switch")?, |node, name| match &node.value {
+                Value::Table(entries) => entries.get(name),
+                _ => None,
+            })
+        };
+        let tables = BTreeSet::from_iter(chains.iter().flatten());
+        for (table, group) in tables.into_iter().flat_map(|it| [(it, None), (it, Some("ecn"))]) {
+            let Some(own) = node(table, group) else { continue };
+            for (key, value) in own.entries()? {
+                let is_set = |table: &[&str], key: &str| {
+                    node(table, group).and_then(|it| it.get(key)).is_some_and(|it| {
+                        match &it.value {
+                            Value::String(text) => text != UNSET,
+                            other => !matches!(other, Value::Table(_)),
+                        }
                     })
                 };
-                // Each of these two says when a switch pauses.
+                // Each of these two says when a switch pauses, and within one table `xoff` wins.
                 let thresholds = ["alpha", "xoff"];
-                let has_its_own =
-                    |&(_, name): &(Tier, &str)| match thresholds.contains(&key.as_str()) {
-                        true => thresholds.iter().any(|key| is_set(name, key)),
-                        false => is_set(name, key),
+                let replaces = |earlier: &Vec<&str>| match thresholds.contains(&key.as_str()) {
+                    true => thresholds.iter().any(|key| is_set(earlier, key)),
+                    false => is_set(earlier, key),
+                };
+                let decides = |chain: &Vec<Vec<&str>>| {
+                    chain.contains(table)
+                        && !chain.iter().take_while(|it| *it != table).any(replaces)
+                };
+                if !self.varied.iter().any(|it| it.has_source_of(&value.location)) {
+                    continue;
+                }
+                if key == "alpha" && is_set(table, "xoff") {
+                    let problem = "this value would not be simulated, because `xoff` replaces it";
+                    return Err(Error::new(problem, "set `xoff` to none").at(&value.location));
+                }
+                if !chains.iter().any(decides) {
+                    let prefix = group.map(|it| format!("{it}.")).unwrap_or_default();
+                    let (problem, remedy) = match fabric.settings.switch.named.is_empty() {
+                        false => (
+                            "this value would not be simulated, because each of those switches has its own",
+                            format!(
+                                "vary that of a tier or of `[switch.named]`, such as `switch.named.NAME.{prefix}{key}`"
+                            ),
+                        ),
+                        true => (
+                            REPLACED_BY_TIERS,
+                            format!("vary that of a tier, such as `switch.leaf.{prefix}{key}`"),
+                        ),
                     };
-                if self.varied.iter().any(|it| it.has_source_of(&value.location))
-                    && !tiers.is_empty()
-                    && tiers.iter().all(has_its_own)
-                {
-                    let remedy =
-                        format!("vary that of a tier, such as `switch.leaf.{prefix}{key}`");
-                    return Err(Error::new(REPLACED_BY_TIERS, remedy).at(&value.location));
+                    return Err(Error::new(problem, remedy).at(&value.location));
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// Refuses a varied `nic.qps` if all the traffic of a `run` is NCCL's, and that has a number of its own.
+    pub fn check_varied_qps(&self, in_force: &TomlNode, run: &Experiment) -> Result<(), Error> {
+        let Some(value) = in_force.get("nic.qps") else { return Ok(()) };
+        let nccl = &run.fabric.settings.nccl;
+        let is_of_nccl = |load: &Load| match &load.kind {
+            LoadKind::Collective(_) => true,
+            LoadKind::Job(job) => job.writes().next().is_none(),
+            _ => false,
+        };
+        let own = in_force
+            .get("nccl.ib_qps_per_connection")
+            .filter(|_| nccl.ib_qps_per_connection.is_some());
+        let is_varied =
+            |node: &TomlNode| self.varied.iter().any(|it| it.has_source_of(&node.location));
+        if is_varied(value)
+            && own.is_some_and(|it| !is_varied(it))
+            && nccl.schedule == CollectiveSchedule::Nccl
+            && run.flows.is_empty()
+            && run.fabric.loads.iter().all(is_of_nccl)
+        {
+            let problem = "this value would not be simulated, because `nccl.ib_qps_per_connection` replaces it";
+            return Err(Error::new(problem, "vary that key, or set it to none").at(&value.location));
         }
         Ok(())
     }

@@ -117,11 +117,13 @@ impl Variant {
         seed: u64,
         layers: &LayerStack,
     ) -> Result<Vec<String>, Error> {
-        let Experiment { mut fabric, tags, .. } = self.experiment(topology, traffic, seed)?;
+        let experiment = self.experiment(topology, traffic, seed)?;
+        layers.check_varied_qps(&self.written, &experiment)?;
+        let Experiment { mut fabric, tags, .. } = experiment;
         let rates = Vec::from_iter(fabric.ecn.by_rate().iter().map(|it| it.rate));
         layers.check_varied_ecn(&self.written, &rates)?;
         layers.check_varied_links(&self.written, topology)?;
-        layers.check_varied_switches(&self.written, topology)?;
+        layers.check_varied_switches(&self.written, &fabric)?;
         let mut found = Vec::new();
         if let Some((legacy, defaults)) = layers.legacy_ecn.as_ref().zip(fabric.needs.marking) {
             let defaults = Some(legacy.instead_of(defaults));

@@ -28,6 +28,7 @@ pub(crate) struct Analysis {
     pub sources: Provenances,
     pub jobs: Vec<JobIterations>,
     pub timeouts: Option<Timeouts>,
+    pub last_drop_ns: Option<u64>,
     pub inquiries: Vec<Inquiry>,
     pub promises: CheckReport,
     pub explanation: Explanation,
@@ -81,7 +82,14 @@ impl Analysis {
         let (explanation, Measures { metrics, sources, traffic, congestion, jobs, .. }, inquiries) =
             explained?;
         let timeouts = setup.map_or(Ok(None), |it| Timeouts::of(&it.fabric, &jobs, records))?;
+        let (mut last_drop_ns, mut listed) = (None, 0u64);
+        _ = records.for_each_drop(|row, _| {
+            last_drop_ns = last_drop_ns.max(Some(row.until_ns));
+            listed = listed.saturating_add(row.packets);
+        })?;
         Ok(Self {
+            // An estimate does not say when each packet was dropped.
+            last_drop_ns: (listed < summary.drops.total()).then_some(u64::MAX).or(last_drop_ns),
             traffic,
             congestion,
             metrics,

@@ -75,6 +75,16 @@ impl AutoSeeds {
                 }
             }
         }
+        // A scheme that was dropped keeps its place only while those above it do no worse on their further seeds.
+        let contest = Vec::from_iter(verdict.schemes.iter().filter(|it| it.grade <= Grade::Fails));
+        for (place, below) in contest.iter().enumerate() {
+            let mut with_more_seeds =
+                contest[..place].iter().filter(|it| it.seeds.len() > below.seeds.len());
+            if with_more_seeds.any(|above| below.rank.is_none() || misses(above) > misses(below)) {
+                state.unsure.insert(below.scheme.clone());
+                state.open.insert(below.scheme.clone());
+            }
+        }
         if let Some(leader) = verdict.leader() {
             for rival in verdict.schemes.iter().filter(|it| it.may_be_unlucky) {
                 state.unsure.insert(rival.scheme.clone());
@@ -130,11 +140,15 @@ impl AutoSeeds {
     }
 }
 
+fn misses(result: &SchemeResult) -> usize {
+    result.requirements.iter().filter(|it| !it.is_likely_met()).count()
+}
+
 /// Whether the `leader` has failed in a new way on a seed that a rival lacks. Its `lead` over that rival
 /// rests on the seeds before, so it may not hold on all.
 fn has_fallen_since(leader: &SchemeResult, lead: &Lead) -> bool {
     let key = lead.leaders_key;
-    leader.requirements.iter().filter(|it| !it.is_likely_met()).count() > key.misses
+    misses(leader) > key.misses
         || (leader.delivery == RequirementStatus::Fail && key.losses == 0.0)
         || !(leader.broken_promises.is_empty() || key.has_broken_promises)
 }

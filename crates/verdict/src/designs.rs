@@ -27,9 +27,9 @@ pub struct Design {
     pub bill: Bill,
     /// The verdict on its own schemes.
     pub verdict: Verdict,
-    /// The cheapest scheme that passes with hardware on sale, and the design's cost under that.
+    /// The cheapest scheme that passes with hardware on sale, and the design's bill under that.
     #[serde(skip)]
-    on_sale: Option<(String, Option<f64>)>,
+    on_sale: Option<(String, Bill)>,
 }
 
 /// The verdict on several designs.
@@ -37,7 +37,7 @@ pub struct Design {
 pub struct DesignVerdict {
     /// The answer in words.
     pub answer: String,
-    /// The cheapest design that passes. Without prices there is none, unless only one passes.
+    /// The cheapest design that passes. There is none if a price that is missing could make it another.
     pub cheapest: Option<String>,
     /// The cheapest that passes with hardware that is on sale.
     pub cheapest_on_sale: Option<String>,
@@ -72,8 +72,13 @@ impl Design {
             is_on_sale,
             bill: bill.clone(),
             verdict: verdict.clone(),
-            on_sale: on_sale.map(|(scheme, bill, _)| (scheme.clone(), bill.totals.cost)),
+            on_sale: on_sale.map(|(scheme, bill, _)| (scheme.clone(), bill.clone())),
         })
+    }
+
+    /// On how many seeds its scheme has a result.
+    pub fn seed_count(&self) -> usize {
+        self.result().seeds.len()
     }
 
     fn result(&self) -> &SchemeResult {
@@ -130,11 +135,11 @@ impl DesignVerdict {
         let cost = |design: &Design| design.cost().unwrap_or(0.0);
         designs.sort_by(|a, b| b.passes.cmp(&a.passes).then(cost(a).total_cmp(&cost(b))));
         let cheapest = cheapest_of(
-            designs.iter().filter(|it| it.passes).map(|it| (it.name.clone(), it.cost())),
+            designs.iter().filter(|it| it.passes).map(|it| (it.name.clone(), &it.bill)),
         );
         let on_sale = cheapest_of(designs.iter().filter_map(|design| {
-            let (scheme, cost) = design.on_sale.as_ref()?;
-            Some(((design, scheme, *cost), *cost))
+            let (scheme, bill) = design.on_sale.as_ref()?;
+            Some(((design, scheme, bill.totals.cost), bill))
         }));
         let cheapest_on_sale = on_sale.map(|(design, ..)| design.name.clone());
         let mut answer = answer(&designs);
@@ -215,13 +220,17 @@ impl DesignVerdict {
     }
 }
 
-/// Returns the first of the `offers` that has the least cost. Without costs there is none, unless it is alone.
-fn cheapest_of<T>(offers: impl Iterator<Item = (T, Option<f64>)>) -> Option<T> {
-    let offers = Vec::from_iter(offers);
-    let is_alone = offers.len() == 1;
-    let (offer, cost) =
-        offers.into_iter().reduce(|best, next| if next.1 < best.1 { next } else { best })?;
-    (cost.is_some() || is_alone).then_some(offer)
+/// Returns the first of the `offers` that has the least cost. Unless it is alone, there is none if a missing price
+/// could make it another.
+fn cheapest_of<'a, T>(offers: impl Iterator<Item = (T, &'a Bill)>) -> Option<T> {
+    let (offers, bills): (Vec<_>, Vec<_>) = offers.unzip();
+    let cheaper = |best: (T, &'a Bill), next: (T, &'a Bill)| {
+        if next.1.totals.cost < best.1.totals.cost { next } else { best }
+    };
+    let (offer, bill) = offers.into_iter().zip(bills.iter().copied()).reduce(cheaper)?;
+    let is_sure = bill.totals.cost.is_some()
+        && bills.iter().all(|it| bill.unpriced_excess_over(it).is_none());
+    (is_sure || bills.len() == 1).then_some(offer)
 }
 
 /// The `designs` are in order.
@@ -240,6 +249,18 @@ fn answer(designs: &[Design]) -> String {
         let names = listed(passing.iter().map(|it| &it.name)).unwrap_or_default();
         return format!("{names} meet every requirement. Add your [prices] to find the cheapest.");
     };
+    let unpriced =
+        passing.iter().find_map(|it| Some((it, first.bill.unpriced_excess_over(&it.bill)?)));
+    if let Some((other, (key, more))) = unpriced {
+        let names = listed(passing.iter().map(|it| &it.name)).unwrap_or_default();
+        return format!(
+            "{names} meet every requirement. The priced parts of {name} cost least, {}, but it has {} more of the \
+             parts that need `prices.{key}` than {}. Give that figure, which may be 0, to find the cheapest.",
+            first.money(cost),
+            more.separate_with_commas(),
+            other.name
+        );
+    }
     let lead = match next > cost {
         true => format!("{} less than", first.money(next - cost)),
         false => "the same as".to_owned(),

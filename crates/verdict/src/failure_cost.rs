@@ -4,6 +4,8 @@ use fabric_measure::phrases::{counted, listed};
 use fabric_measure::units::Plain;
 use fabric_model::Fabric;
 use fabric_model::fault::{FailureKind, FailurePlan};
+use fabric_model::workload::LoadKind;
+use fabric_model::workload::job::OpKind;
 use serde::Serialize;
 
 use crate::expected_timeouts::Exposure;
@@ -73,6 +75,8 @@ impl FailureCost {
     pub(crate) fn of(variant: &Variant) -> Option<Self> {
         let runs = Vec::from_iter(variant.seeds.iter().filter_map(StruckRun::of));
         let first = runs.first()?;
+        let gpus = first.run.jobs.iter().map(|job| u64::from(job.ranks)).sum();
+        let within_a_year = |hours: f64| hours.min(gpus as f64 * HOURS_IN_A_YEAR);
         let kinds = Vec::from_iter(first.plan.kinds.iter().enumerate().map(|(index, kind)| {
             let mut cost = KindCost::of(
                 kind,
@@ -81,13 +85,12 @@ impl FailureCost {
             if first.plan.kinds.iter().filter(|it| it.name == kind.name).count() > 1 {
                 cost.kind += &format!(" in `failures.rates.{index}`");
             }
-            cost
+            KindCost { gpu_hours_per_year: cost.gpu_hours_per_year.map(within_a_year), ..cost }
         }));
-        let gpus = first.run.jobs.iter().map(|job| u64::from(job.ranks)).sum();
         let sum: Option<f64> = kinds.iter().map(|it| it.gpu_hours_per_year).sum();
         Some(Self {
             scheme: variant.scheme.clone(),
-            gpu_hours_per_year: sum.map(|hours| hours.min(gpus as f64 * HOURS_IN_A_YEAR)),
+            gpu_hours_per_year: sum.map(within_a_year),
             gpus,
             kinds,
             lacks_controls: variant.seeds.iter().any(lacks_control),
@@ -112,7 +115,7 @@ impl FailureCost {
             } else if self.lacks_controls {
                 "`fabric-bench explain DIR --causes` repeats the runs without them, to compare"
             } else {
-                "every job must end an iteration before `failures.at`, and have two more, of which the last waits for no timeout"
+                "every job must end an iteration before `failures.at`, and have two more, and its last iterations must hold a whole period of its checkpoints that waits for no timeout"
             };
             return format!("What failures cost under {scheme} is not known: {need}.");
         };
@@ -121,8 +124,7 @@ impl FailureCost {
             Vec::from_iter(kinds.iter().filter_map(|it| Some((it.gpu_hours_per_year?, it))));
         costly.retain(|&(part, _)| part > hours / 100.0);
         costly.sort_by(|a, b| b.0.total_cmp(&a.0));
-        let parts =
-            costly.iter().map(|(part, it)| format!("{} to {}", Plain(part.min(hours)), it.kind));
+        let parts = costly.iter().map(|(part, it)| format!("{} to {}", Plain(*part), it.kind));
         let mut text = format!(
             "Under {scheme}, failures of the network lose {} GPU-hours a year ({}%), going by {}{}.",
             Plain(hours),
@@ -237,24 +239,51 @@ impl<'a> StruckRun<'a> {
             ));
         }
         let late_ns = |iteration: usize| spans[iteration].1 as f64 - healthy[iteration] as f64;
-        // The rest of the failure is taken to be like the iterations after `settled`. Most failures begin with
-        // a timeout or a change of routes that does not recur.
         let last = spans.len() - 1;
-        // If the struck iteration had done its communication, the next is the one that waits for a timeout.
-        let timeout_ns = self.fabric.settings.job_timers().rto.as_nanos() as f64;
-        let has_waited = |iteration| late_ns(iteration) - late_ns(iteration - 1) > timeout_ns / 2.0;
-        let is_put_off = self.run.summary.drops.total() > 0 && has_waited(struck + 1);
-        let onset = struck + usize::from(is_put_off);
-        let settled = struck.midpoint(last).max(onset);
-        if settled == last && self.until_ns() > spans[last].1 {
-            return None;
+        if self.until_ns() <= spans[last].1 {
+            return Some(late_ns(last));
         }
+        // The rest of the failure is taken to be like the iterations after `settled`. Those are whole periods of the
+        // job's checkpoints, and come after the timeouts and changes of routes with which most failures begin.
+        let (period, timeout_ns) = self.period_and_timeout_ns(job);
+        let has_checkpoint = (struck..=last).any(|it| (it + 1).is_multiple_of(period));
+        if has_checkpoint && (struck..=last).all(|it| late_ns(it) == 0.0) {
+            return Some(0.0);
+        }
+        let has_waited = |iteration: usize| {
+            self.run.last_drop_ns.is_some_and(|it| it >= spans[iteration - 1].0)
+                && late_ns(iteration) - late_ns(iteration - 1) > timeout_ns / 2.0
+        };
+        let middle = struck.midpoint(last);
+        // Only timeouts that every one of several iterations waits for are taken to go on.
+        let do_recur = last > struck + 1 && (struck + 1..=last).all(has_waited);
+        let onset = (struck + 1..=last).rfind(|&it| has_waited(it) && !do_recur).unwrap_or(struck);
+        let periods = ((last - middle.max(onset)) / period).max(1);
+        let settled = last.checked_sub(periods * period).filter(|&it| it >= onset)?;
         let steady_ns = (spans[last].1 - spans[settled].1).max(1) as f64;
         let wasted_share = (late_ns(last) - late_ns(settled)) / steady_ns;
         Some(late_ns(last) + self.until_ns().saturating_sub(spans[last].1) as f64 * wasted_share)
     }
 
-    /// Does the same for bit errors, given the `times` of the iterations since those began, each with that of the control.
+    /// Returns after how many iterations the checkpoints of the `job` with this index repeat, and its shortest timeout.
+    fn period_and_timeout_ns(&self, job: usize) -> (usize, f64) {
+        let (settings, measured) = (&self.fabric.settings, &self.run.jobs[job]);
+        let load = measured.load.job.and_then(|it| self.fabric.loads.get(it as usize));
+        let writes = load.into_iter().flat_map(|load| match &load.kind {
+            LoadKind::Job(job) => Vec::from_iter(job.writes()),
+            _ => Vec::new(),
+        });
+        let periods = writes.filter_map(|(_, op, _)| match op.kind {
+            OpKind::Write { every, .. } => Some(every as usize),
+            _ => None,
+        });
+        let period = periods.filter(|&every| every <= measured.spans_ns.len()).max();
+        let of_writes = period.map(|_| settings.nic.rto);
+        let timeout = of_writes.into_iter().fold(settings.job_timers().rto, Ord::min);
+        (period.unwrap_or(1), timeout.as_nanos() as f64)
+    }
+
+    /// Does what [`Self::delay_ns`] does for bit errors, given the `times` of the iterations since those began, each with that of the control.
     ///
     /// How many timeouts a run has `simulated` is luck. So those are taken out of its iterations, and each iteration
     /// gets the `expected` number instead.

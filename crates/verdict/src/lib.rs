@@ -65,7 +65,8 @@ pub use gap::{CONFIDENCE, Gap, RelativeRank};
 pub use identity::{BUILD, JUDGING, MEASURING};
 pub use lead::Certainty;
 pub use marks::{
-    KEY_TO_ESTIMATES, MarkCounts, ShownFigure, is_estimate, is_unfinished, part_measured, with_sign,
+    KEY_TO_ESTIMATES, MarkCounts, ShownFigure, is_cut_short, is_estimate, is_unfinished,
+    part_measured, with_sign,
 };
 pub use over_seeds::OverSeeds;
 pub use pass::overall_status;

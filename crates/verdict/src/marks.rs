@@ -4,7 +4,10 @@
 use std::fmt;
 
 use fabric_measure::{Better, Metric, Provenance, RequirementStatus, show};
+use fabric_records::Summary;
 use itertools::Itertools;
+
+use crate::Termination;
 
 /// What the signs of an estimate mean, for any table that has them.
 pub const KEY_TO_ESTIMATES: &str =
@@ -41,6 +44,17 @@ impl fmt::Display for ShownFigure {
 pub fn is_unfinished(metric: Metric, figure: f64, source: Option<&Provenance>) -> bool {
     figure.is_infinite()
         || metric.better() == Better::Higher && source.is_some_and(|it| it.never_finished.is_some())
+}
+
+/// Whether a `figure` of the run with this `summary` is no measurement, because the run was stopped before its load
+/// could end. Tables and JSON leave such a figure out, lest it be taken for that of a load that failed.
+pub fn is_cut_short(
+    summary: &Summary,
+    metric: Metric,
+    figure: f64,
+    source: Option<&Provenance>,
+) -> bool {
+    !Termination::of(summary).is_result() && is_unfinished(metric, figure, source)
 }
 
 /// Whether a figure with this `source` is known only to within an interval.

@@ -53,6 +53,8 @@ pub struct AnalysedRun {
     pub(crate) control: Option<IterationEnds>,
     /// Its retransmission timeouts, if that failure is bit errors.
     pub(crate) timeouts: Option<Timeouts>,
+    /// When it last dropped a packet, at the latest, if it dropped any.
+    pub(crate) last_drop_ns: Option<u64>,
     /// Why it missed each requirement that it missed.
     pub diagnoses: Diagnoses,
     /// What its own records say about each of those misses.
@@ -105,6 +107,7 @@ impl AnalysedRun {
                 jobs: Vec::new(),
                 control: None,
                 timeouts: None,
+                last_drop_ns: None,
                 diagnoses: Diagnoses::new(),
                 inquiries: Vec::new(),
                 promises,
@@ -127,6 +130,7 @@ impl AnalysedRun {
             jobs: analysis.jobs,
             control: reruns.control().cloned(),
             timeouts: analysis.timeouts,
+            last_drop_ns: analysis.last_drop_ns,
             diagnoses: Inquiry::diagnoses(&analysis.inquiries, &reruns),
             inquiries: analysis.inquiries,
             promises: analysis.promises,

@@ -209,3 +209,19 @@ fn estimates_are_level_or_in_order_only_if_their_intervals_show_it() {
     assert_eq!([state_of(close, 1.005), state_of(close, 1.2)], [[1, 0], [0, 1]]);
     assert_eq!([state_of(trade_off, 1.005), state_of(trade_off, 1.2)], [[0, 0], [0, 1]]);
 }
+
+#[test]
+fn no_scheme_ends_without_a_rank_or_below_one_that_misses_more_on_seeds_that_it_lacks() {
+    let limits = [(Metric::ReadP99, "under 10ms"), (Metric::BusBandwidth, "over 10GB/s")];
+    let requirements = limits.map(|(metric, text)| Requirement::parse(metric, text).unwrap());
+    let schemes = [(8.0, 12.0, 0.12), (8.2, 11.8, 0.12), (5.0, 7.0, 0.02), (14.0, 20.0, 0.02)];
+    let misses = |it: &fabric_verdict::SchemeResult| it.shortfalls().count();
+    for case in 0..CASES / 4 {
+        let results = settle(case, &schemes, &requirements).schemes;
+        assert!(results.iter().all(|it| it.rank.is_some()), "case {case}");
+        for [above, below] in results.array_windows() {
+            let has_more_seeds = above.seeds.len() > below.seeds.len();
+            assert!(!has_more_seeds || misses(above) <= misses(below), "case {case}");
+        }
+    }
+}

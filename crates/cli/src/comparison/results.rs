@@ -306,6 +306,14 @@ impl RunResult {
         &self.metrics
     }
 
+    /// The same, without those that are infinite or zero only because the run was stopped before its load could end.
+    pub fn known_metrics(&self) -> Metrics {
+        let is_known = |&(key, figure): &(&MetricKey, f64)| {
+            !fabric_verdict::is_cut_short(self.summary(), key.metric, figure, self.sources.get(key))
+        };
+        self.metrics.iter().filter(is_known).collect()
+    }
+
     /// The two ends of the range in which a packet run's figure is expected, if this run's is an estimate.
     pub fn interval(&self, key: impl Into<MetricKey>) -> Option<[f64; 2]> {
         Some(self.sources.get(&key.into())?.interval?.map(|end| end.0))

@@ -350,3 +350,36 @@ fn a_comparison_that_begins_no_run_leaves_the_earlier_verdict() {
     test_dir.call("run four.toml eight.toml --out o --cluster mistyped.toml").exits(2);
     assert!(test_dir.contents() == before);
 }
+
+#[test]
+fn a_design_with_more_of_an_unpriced_part_is_not_called_the_cheapest() {
+    let test_dir = three_designs("");
+    let wide = design(1).replace("leaf_uplinks = 1", "leaf_uplinks = 8");
+    for (optic, cheapest) in
+        [("", json!(null)), ("optic = 0", json!("wide")), ("optic = 600", json!("two"))]
+    {
+        let prices = format!("[prices]\nswitch = 1000\nfibre = 5\ncopper = 10\nnic = 100\n{optic}");
+        test_dir.write("wide.toml", wide.clone() + &prices);
+        let said = verdict(&test_dir, "wide.toml two.toml");
+        assert_eq!([&said["cheapest"], &said["cheapest_on_sale"]], [&cheapest; 2], "{said:#}");
+        assert_eq!(said["answer"].as_str().unwrap().contains("has 24 more"), optic.is_empty());
+    }
+}
+
+#[test]
+fn designs_that_pass_have_as_many_seeds_as_any_other() {
+    let test_dir = three_designs("");
+    let seeds = |design: &Value| design["verdict"]["standings"][0]["seeds"].clone();
+    test_dir.write("two.toml", format!("seeds = 3\n{}", design(2)));
+    let said = verdict(&test_dir, "two.toml four.toml --out o");
+    assert_eq!(
+        said["designs"].as_array().unwrap().iter().map(seeds).collect::<Value>(),
+        json!([[1, 2, 3], [1, 2, 3]])
+    );
+    test_dir.call("run two.toml --seed 4 --seeds 1 --out o/two").exits(0);
+    let said = verdict(&test_dir, "two.toml four.toml --out o --resume");
+    assert!(
+        said["designs"].as_array().unwrap().iter().all(|it| seeds(it) == json!([1, 2, 3, 4])),
+        "{said:#}"
+    );
+}

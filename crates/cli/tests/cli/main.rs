@@ -98,6 +98,7 @@ mod so_far;
 mod stalled_jobs;
 mod stopped_runs;
 mod stored;
+mod suggestions;
 mod sweep;
 mod tallied;
 mod tier_settings;

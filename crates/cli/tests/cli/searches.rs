@@ -170,3 +170,22 @@ fn advice_finds_a_value_that_lies_between_the_steps_of_a_range() {
         assert_eq!(json(&test_dir, "out/advice.json")["outcome"], outcome, "{values}");
     }
 }
+
+#[test]
+fn a_buffer_is_sought_within_the_scenarios_chip_unless_more_is_asked_for() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['pfc-only']
+        topology = { kind = 'star', hosts = 61 }
+        switch.preset = 'tomahawk-3'
+        reads = [{ servers = 60, clients = 1, bytes = '2MiB' }]
+        requirements.pause_frames = 0",
+    );
+    let sizing = "buffer scenario.toml --seeds 1 --fresh-seeds 1 --from 50MB";
+    test_dir.call(&format!("{sizing} --out a")).prints("no size up to 67.1 MB will do");
+    test_dir
+        .call(&format!("{sizing} --to 300MB --out b"))
+        .prints("tomahawk-3 has a buffer of 67.1MB");
+    assert!(
+        std::fs::read_to_string(test_dir.path("b/buffer.json")).unwrap().contains("tomahawk-3")
+    );
+}

@@ -425,3 +425,53 @@ fn automatic_seeds_go_on_until_every_kind_of_failure_has_run() {
             && verdict.contains("\"crash (leaves)\"")
     );
 }
+
+/// A job with a blocking checkpoint, of which a storage host's link fails on this seed.
+fn with_checkpoints(topology: &str, bytes: &str, failure: &str, iterations: u32) -> Option<f64> {
+    let test_dir = TestDir::with_scenario(&format!(
+        "schemes = ['dcqcn']
+        seed = 3
+        servers = {{ count = 4, gpus = 2 }}
+        topology = {{ kind = '{topology}', rate = '400Gbps', servers_per_leaf = 2 }}
+        storage.hosts = 4
+        failures = {{ at = '2.5ms', restart = '30min', rates = [{{ {failure}, of = 'host_links', per_year = 0.1 }}] }}
+        [[jobs]]
+        ranks = 8
+        iterations = {iterations}
+        model = {{ parameters = 1e6, layers = 2, hidden = 256, sequence = 256 }}
+        compute.forward = '300us'
+        checkpoint = {{ every = 4, bytes = '{bytes}' }}"
+    ));
+    test_dir.call("run scenario.toml --out o").exits(0);
+    gpu_hours(&test_dir)
+}
+
+#[test]
+fn a_timeout_in_a_late_checkpoint_is_not_taken_to_go_on_for_the_whole_failure() {
+    let cost = |iterations| {
+        with_checkpoints("multi-plane", "8MB", "kind = 'link_down', for = '4h'", iterations)
+    };
+    assert!(cost(32).is_some_and(|hours| hours < 1.0));
+    for iterations in 4..=12 {
+        assert!(cost(iterations).is_none_or(|hours| hours < 1.0), "{iterations} iterations");
+    }
+}
+
+#[test]
+fn a_short_run_gives_the_cost_of_slow_checkpoints_that_a_run_as_long_as_the_failure_has_or_none() {
+    let slow = "kind = 'slow_link', rate = '25Gbps', for = '100ms'";
+    let cost = |iterations| with_checkpoints("rail-optimised", "64MB", slow, iterations);
+    let whole = cost(48).unwrap();
+    let known = Vec::from_iter((4..=13).filter_map(cost));
+    assert!(whole > 0.0 && known.len() >= 6, "{whole} and {known:?}");
+    known.into_iter().for_each(|hours| assert_near(hours, whole, 0.2));
+}
+
+#[test]
+fn no_kind_of_failure_costs_more_than_the_year_has() {
+    let scenario = with_one_rate("kind = 'slow_link', rate = '25Gbps'");
+    let test_dir = TestDir::with_scenario(&scenario.replace("per_year = 1,", "per_year = 300,"));
+    test_dir.call("run scenario.toml --out o").exits(0);
+    let cost = &report(&test_dir, "")["failures"][0];
+    assert_eq!(cost["kinds"][0]["gpu_hours_per_year"], 16.0 * 8760.0);
+}

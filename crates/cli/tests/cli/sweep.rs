@@ -493,3 +493,53 @@ fn more_hosts_must_not_spread_a_load_over_more_receivers() {
             .complains(&format!("8 {role}"));
     }
 }
+
+#[test]
+fn a_varied_key_that_is_in_force_nowhere_refuses_the_sweep() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']
+        nccl.schedule = 'nccl'
+        topology = { kind = 'clos', leaves = 2, hosts_per_leaf = 2, spines = 2 }
+        training = [{ ranks = 4, bytes = '64KiB' }]",
+    );
+    for (index, (varied, replacing, harmless)) in [
+        ("nic.qps=1,8", "nccl.ib_qps_per_connection=1", "nccl.ib_qps_per_connection=none"),
+        ("switch.alpha=0.25,1.0", "switch.xoff=100kB", "switch.leaf.xoff=100kB"),
+        (
+            "switch.leaf.buffer=8MB,9MB",
+            "switch.named.leaf-0-1.buffer=16MB",
+            "switch.named.leaf-0.buffer=16MB",
+        ),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let sweep = format!("sweep scenario.toml --vary {varied} --out o{index} --set");
+        test_dir.call(&format!("{sweep} {replacing}")).exits(2).complains("would not be simulated");
+        test_dir.call(&format!("{sweep} {harmless}")).exits(0);
+    }
+}
+
+#[test]
+fn a_varied_key_with_the_name_of_another_column_gets_a_prefix() {
+    let test_dir = TestDir::new();
+    let flags = "--scheme dcqcn --seeds 1 --engine sampled --set max_exact_work=0";
+    test_dir.call(&format!("sweep starter {flags} --vary coverage=5%,20% --out o")).exits(0);
+    let table = std::fs::read_to_string(test_dir.path("o/sweep.csv")).unwrap();
+    let names = Vec::from_iter(table.lines().next().unwrap().split(','));
+    assert_eq!(names[0], "vary.coverage");
+    assert_eq!(names.iter().filter(|&&it| it == "coverage").count(), 1);
+}
+
+#[test]
+fn figures_that_a_stop_left_unknown_are_left_out_of_the_data() {
+    let test_dir = TestDir::with_scenario(crate::harness::INCAST);
+    let flags = "scenario.toml --scheme dcqcn --until 20us";
+    let printed = test_dir.call(&format!("run {flags} --json --out r")).stdout;
+    let metrics =
+        &serde_json::from_str::<serde_json::Value>(&printed).unwrap()["runs"][0]["metrics"];
+    assert!(metrics["peak_queue"].is_number(), "{metrics}");
+    assert!(metrics["read_p99"].is_null() && metrics["fairness"].is_null(), "{metrics}");
+    test_dir.call(&format!("sweep {flags} --vary nic.qps=1,2 --out s")).prints("unfinished");
+    assert!(!std::fs::read_to_string(test_dir.path("s/sweep.csv")).unwrap().contains(",inf,"));
+}

@@ -7,7 +7,7 @@ use super::Need;
 use super::features::{FAST_CNP, FLOWLETS, ROUTING_BY_PACKET, TRIMMING};
 use crate::settings::{Settings, SwitchSettings};
 use crate::topology::{Tier, Topology};
-use crate::units::Rate;
+use crate::units::{Bytes, Rate};
 
 /// A need that a switch's chip has to meet.
 struct ChipFeature {
@@ -69,9 +69,14 @@ pub(super) fn excess_buffer(settings: &Settings, topology: &Topology) -> Option<
     switches_in(settings, topology).iter().find_map(excess_over_chip)
 }
 
+/// Returns all the buffer that the chip of this preset has.
+pub fn buffer_of_chip(preset: &str) -> Option<Bytes> {
+    CHIP_BUFFERS.iter().find(|(name, _)| *name == preset).map(|&(_, bytes)| Bytes(bytes))
+}
+
 fn excess_over_chip(switch: &SwitchSettings) -> Option<String> {
     let (chip, given) = (switch.preset.as_deref()?, switch.buffer);
-    let &(_, own) = CHIP_BUFFERS.iter().find(|(name, _)| *name == chip)?;
+    let Bytes(own) = buffer_of_chip(chip)?;
     (given.0 > own)
         .then(|| format!("{chip} has a buffer of {:.1}MB, and not {given}", own as f64 / 1e6))
 }

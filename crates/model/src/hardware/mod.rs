@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::settings::Settings;
 use crate::topology::Topology;
-pub use chips::ChipSupport;
+pub use chips::{ChipSupport, buffer_of_chip};
 pub(crate) use storm_handler::StormHandler;
 
 /// Whether hardware can be bought, from the easiest to the hardest.

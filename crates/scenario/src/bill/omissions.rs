@@ -37,6 +37,21 @@ impl Bill {
         keys
     }
 
+    /// Returns a key that its cost lacks, for parts of which it has more than the `other` bill, and how many more.
+    /// Some figure for that key would make it the dearer of the two.
+    pub fn unpriced_excess_over(&self, other: &Self) -> Option<(PriceKey, u64)> {
+        self.omissions().into_iter().find_map(|key| {
+            let part = match key {
+                PriceKey::Price(part) => part,
+                PriceKey::Watts(part) => self.totals.energy.and(Some(part))?,
+            };
+            let count = |bill: &Self| {
+                bill.items.iter().filter(|it| it.part == part).map(|it| it.count).sum::<u64>()
+            };
+            Some((key, count(self).checked_sub(count(other)).filter(|&more| more > 0)?))
+        })
+    }
+
     /// A switch may have its `figure` as a whole or by its ports.
     fn parts_without(&self, figure: fn(&BillItem) -> Option<f64>) -> impl Iterator<Item = Part> {
         let whole =

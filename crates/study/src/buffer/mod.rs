@@ -11,6 +11,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use fabric_measure::{Metric, Requirement};
+use fabric_model::hardware::buffer_of_chip;
 use fabric_model::units::Bytes;
 use fabric_scenario::Scenario;
 
@@ -26,7 +27,7 @@ use ladder::{Ladder, evaluation, failure};
 pub struct Sizing {
     /// The smallest size to try.
     pub smallest: Bytes,
-    /// The largest. By default, four times the scenario's.
+    /// The largest. By default, all that the scenario's chip has, or else four times the scenario's buffer.
     pub largest: Option<Bytes>,
     /// On how many of the seeds after the searched ones the answer is checked. At least 1.
     pub fresh_seeds: u64,
@@ -92,6 +93,8 @@ pub struct SizedScheme {
     has_watchdog_acted: bool,
     /// Whether a lossless queue reached `switch.queue_limit` with that size, on any seed.
     has_reached_queue_limit: bool,
+    /// What the scenario's chip lacks for that size.
+    beyond_chip: Vec<String>,
     /// Whether `until` stopped a run of some size, which might have passed.
     has_stopped_runs: bool,
     largest: Bytes,
@@ -123,7 +126,9 @@ impl Sizing {
             let switch = fabric.settings.switch;
             let fixed = switch.own_tables().filter(|it| it.settings.buffer.is_some());
             fixed_tiers.extend(fixed.map(|it| it.name.to_owned()));
-            let largest = self.largest.unwrap_or(switch.buffer * 4);
+            let of_chip = switch.preset.as_deref().and_then(buffer_of_chip);
+            let usual = of_chip.map_or(switch.buffer * 4, |chip| chip.max(switch.buffer));
+            let largest = self.largest.unwrap_or(usual);
             if !(Bytes(1000)..=largest).contains(&self.smallest) {
                 return Err(Error::Refused(format!(
                     "the smallest size must be from 1kB to {largest}"
@@ -191,6 +196,9 @@ impl Sizer {
             let runs = answer.and_then(|id| trials[id].runs_on(seeds.clone())).unwrap_or_default();
             schemes.push(SizedScheme {
                 has_stopped_runs,
+                beyond_chip: answer
+                    .map(|id| trials[id].candidate.hardware.beyond_chip.clone())
+                    .unwrap_or_default(),
                 scheme: trials.catalogues[ladder.scheme].label().to_owned(),
                 search,
                 fresh_seed_failure: answer.and_then(|id| failure(&trials, id, fresh_seeds.clone())),

@@ -40,6 +40,7 @@ json!({ "bytes": size.0, "fault": failure, "unsure": sized.unsure.contains(size)
                 "fault_on_fresh_seeds": fresh_seed_failure,
                 "undelivered": sized.undelivered,
                 "reached_queue_limit": sized.has_reached_queue_limit,
+                "beyond_chip": sized.beyond_chip,
                 "tried": Value::from_iter(tried),
             });
             if let Some(note) = &self.note_on_domains {
@@ -100,6 +101,12 @@ impl SizedScheme {
                 size(smallest)
             ),
         };
+        if !self.beyond_chip.is_empty() {
+            text += &format!(
+                "\n  That needs other switches than the scenario's: {}.",
+                self.beyond_chip.join("; ")
+            );
+        }
         if self.has_watchdog_acted {
             text +=
                 "\n  With that size the lossless watchdog acted, which no switch on sale would do.";

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use fabric_measure::{Metric, MetricKey, Requirement, maximum_note};
 use fabric_report::SweepRun;
-use fabric_verdict::{ShownFigure, Termination, WatchdogActions};
+use fabric_verdict::{ShownFigure, Termination, WatchdogActions, is_cut_short};
 
 use super::parquet;
 use super::parquet::Cells;
@@ -47,6 +47,13 @@ struct Row<'a> {
 impl Row<'_> {
     fn figure(&self, key: impl Into<MetricKey>) -> Option<f64> {
         self.outcome.measured()?.observed_metrics()?.get(key)
+    }
+
+    /// The same, unless a stop has left it unknown.
+    fn known_figure(&self, key: &MetricKey) -> Option<f64> {
+        let run = self.outcome.measured()?;
+        self.figure(key)
+            .filter(|&it| !is_cut_short(&run.summary, key.metric, it, run.sources.get(key)))
     }
 
     fn interval(&self, key: &MetricKey) -> Option<[f64; 2]> {
@@ -283,7 +290,7 @@ impl Table<'_> {
             ("status", text(&|row| Some(row.status()))),
         ];
         let figures = self.measured().into_iter().map(|key| {
-            (key.to_string(), Cells::Real(self.rows().map(|row| row.figure(key)).collect()))
+            (key.to_string(), Cells::Real(self.rows().map(|row| row.known_figure(key)).collect()))
         });
         let actions = |row: Row| row.watchdog().lossless_count() as i64;
         let names = [
@@ -299,7 +306,12 @@ impl Table<'_> {
         let of_jobs =
             has_jobs.then(|| ("critical_collective", text(&|row| row.critical_collective())));
         let last = names.into_iter().chain(of_jobs).map(owned).chain(self.columns_of_estimates());
-        varied.chain(run).map(owned).chain(figures).chain(last).collect()
+        let others = Vec::from_iter(run.into_iter().map(owned).chain(figures).chain(last));
+        let varied = varied.map(|(key, cells)| match others.iter().any(|it| it.0 == key) {
+            true => (format!("vary.{key}"), cells),
+            false => (key.to_owned(), cells),
+        });
+        Vec::from_iter(varied).into_iter().chain(others).collect()
     }
 
     /// Both ends of each figure's interval, and each run's coverage and engine. A table of exact runs has none.

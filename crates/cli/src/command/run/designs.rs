@@ -1,9 +1,10 @@
 //! `run a.toml b.toml`: a comparison for each design in a folder of its own, and then one verdict on all.
 
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 
 use fabric_bench::verdict::{Design, DesignVerdict};
-use fabric_bench::{ComparisonPlan, Scenario};
+use fabric_bench::{ComparisonPlan, Options, Scenario, SeedCount};
 use fabric_records::{Run, read_plain};
 use fabric_study::stored::StudyKind;
 use fabric_study::{DesignPlan, reports};
@@ -33,6 +34,7 @@ pub fn run(args: &Args, cluster: Option<&Path>) -> Outcome {
     let (display, interrupts) = (ProgressDisplay::one_bar(), Interrupts::default());
     let options = super::options(args, cluster)?;
     let options = options.on_progress(display.callback()).cancellation(interrupts.token());
+    let options = if args.seeds.is_some() { options } else { on_most_seeds(options, &scenarios) };
     let mut plans = Vec::new();
     for (name, scenario) in &scenarios {
         outputs.check_no_link(Path::new(name))?;
@@ -48,8 +50,12 @@ pub fn run(args: &Args, cluster: Option<&Path>) -> Outcome {
         choice::announce(args.cluster.as_deref());
     }
 
-    let (mut designs, mut details, mut endings) = (Vec::new(), String::new(), Vec::new());
-    for ((plan, (name, _)), bills) in plans.into_iter().zip(&scenarios).zip(&bills) {
+    let (mut designs, mut details, mut endings) =
+        (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+    let mut plans = VecDeque::from_iter(plans.into_iter().enumerate());
+    let mut topped_up = BTreeSet::new();
+    while let Some((position, plan)) = plans.pop_front() {
+        let (name, bills) = (&scenarios[position].0, &bills[position]);
         let simulated = plan.simulate().inspect_err(|_| earlier.restore_if_true())?;
         crate::memory::release_freed();
         output.warn(simulated.warnings());
@@ -61,16 +67,30 @@ pub fn run(args: &Args, cluster: Option<&Path>) -> Outcome {
         }
         let results = simulated.judge()?;
         name_failed_plugins(&results);
-        endings.push(Ending::of(&simulated, Some(&results), false));
-        designs.extend(Design::new(name, results.verdict(), bills));
+        endings.insert(position, Ending::of(&simulated, Some(&results), false));
+        designs.extend(Design::new(name, results.verdict(), bills).map(|it| (position, it)));
         if output == Output::Verbose {
-            details += &format!("Design {name}\n\n{results}\n\n");
+            details.insert(position, format!("Design {name}\n\n{results}\n\n"));
+        }
+        if plans.is_empty() {
+            // A design must not pass only because it lacks a seed on which another has failed.
+            let most = designs.values().map(Design::seed_count).max().unwrap_or(0);
+            for (&position, _) in
+                designs.iter().filter(|(_, it)| it.passes && it.seed_count() < most)
+            {
+                if topped_up.insert((position, most)) {
+                    let (name, scenario) = &scenarios[position];
+                    let more = options.clone().seeds(most as u64).resume(true).out(out.join(name));
+                    plans.push_back((position, ComparisonPlan::new(scenario, &more)?));
+                }
+            }
         }
     }
     drop(display);
 
-    let verdict = DesignVerdict::of(designs, notes);
-    publish(&verdict, &out, output, &details)?;
+    let verdict = DesignVerdict::of(designs.into_values().collect(), notes);
+    publish(&verdict, &out, output, &String::from_iter(details.into_values()))?;
+    let endings = Vec::from_iter(endings.into_values());
     let ending = Ending {
         is_complete: endings.iter().all(|ending| ending.is_complete),
         went_as_asked: endings.iter().all(|ending| ending.went_as_asked),
@@ -78,6 +98,18 @@ pub fn run(args: &Args, cluster: Option<&Path>) -> Outcome {
         may_pass_later: endings.iter().any(|ending| ending.may_pass_later),
     };
     Ok(ending.exit(args.require))
+}
+
+/// Gives every design as many seeds as any asks for, since each is judged by its worst.
+fn on_most_seeds(options: Options, designs: &[(String, Scenario)]) -> Options {
+    let counts = designs.iter().map(|(_, it)| match it.as_ref().seed_count() {
+        SeedCount::Fixed(count) => Some(count),
+        SeedCount::Auto => None,
+    });
+    match counts.collect::<Option<Vec<_>>>() {
+        Some(counts) => options.seeds(counts.into_iter().max().unwrap_or(1)),
+        None => options.auto_seeds(),
+    }
 }
 
 /// The verdict and the list of designs that a folder had before this command.

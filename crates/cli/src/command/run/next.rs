@@ -106,7 +106,10 @@ impl NextStep {
         if chosen.grade == Grade::Unconfirmed || chosen.shortfalls().next().is_some() {
             let on_sale = only_those_on_sale(verdict, &known).filter(|_| !is_folder);
             let words = again("advise", on_sale.as_ref().unwrap_or(schemes), Vec::new());
-            return Self::advise(words, on_sale.is_some());
+            return Self::advise(
+                on_worst_seeds(words, verdict, on_sale.as_deref()),
+                on_sale.is_some(),
+            );
         }
         if chosen.undelivered > 0 {
             return Self::new("to see what held the messages up", [format!("explain {dir}")]);
@@ -114,7 +117,14 @@ impl NextStep {
         if let Some(count) = more_seeds(verdict).filter(|_| can_run_chosen) {
             let purpose = "to see whether that holds on more seeds";
             let schemes = if known.iter().all(is_own) { schemes } else { &known };
-            return Self::new(purpose, again("run", schemes, seeds(Some(SeedCount::Fixed(count)))));
+            let words = again("run", schemes, seeds(Some(SeedCount::Fixed(count))));
+            // A cluster reuses what it has by itself.
+            return match args.cluster {
+                Some(_) => Self::new(purpose, words),
+                None => {
+                    Self { purpose: purpose.to_owned(), ..Self::resume(words, args, results.dir()) }
+                }
+            };
         }
         let has_usual = verdict.schemes.iter().any(|it| it.scheme == USUAL_SCHEME);
         if can_run_chosen && !(is_on_sale(chosen) || has_usual) {
@@ -155,7 +165,11 @@ impl NextStep {
             words = of_contenders;
             purpose.extend(seconds.map(|it| format!(", which takes {}", rough_time(it))));
         }
-        words.retain(|word| !["engine=", "coverage="].iter().any(|key| word.contains(key)));
+        let chooses_engine = |word: &str| {
+            let key = word.strip_prefix("--set ")?.trim_start_matches('\'').split('=').next()?;
+            Some(matches!(key.trim().rsplit('.').next()?, "engine" | "coverage"))
+        };
+        words.retain(|word| chooses_engine(word) != Some(true));
         words.push(flag("engine", if is_fluid { "sampled" } else { "packet" }));
         Self::new(&purpose, words)
     }
@@ -248,6 +262,25 @@ fn on_all_seeds(mut words: Vec<String>, verdict: &Verdict) -> Vec<String> {
     };
     words.retain(|word| !word.starts_with("--seed "));
     words.extend([format!("--seeds {count}"), format!("--seed {first}")]);
+    words
+}
+
+/// The search with these `words`, on seeds that include the worst one of each miss of the `searched` schemes, or else of all.
+/// It would otherwise begin on the first seed, and might never meet a rare failure again.
+fn on_worst_seeds(
+    mut words: Vec<String>,
+    verdict: &Verdict,
+    searched: Option<&[String]>,
+) -> Vec<String> {
+    let failures =
+        verdict.failures().filter(|it| searched.is_none_or(|all| all.contains(&it.0.scheme)));
+    let worst = BTreeSet::from_iter(failures.filter_map(|(.., diagnosis)| diagnosis.seed));
+    let Some((&first, &last)) = worst.first().zip(worst.last()) else { return words };
+    if verdict.scope.runs.iter().any(|run| run.seed < first) {
+        words.retain(|word| !word.starts_with("--seed "));
+        words.push(format!("--seed {first}"));
+    }
+    words.extend((last > first).then(|| format!("--seeds {}", last - first + 1)));
     words
 }
 

@@ -128,7 +128,7 @@ fn data(
             "seed": run.seed(),
             "dir": run.dir().to_string_lossy(),
             "summary": run.summary(),
-            "metrics": run.metrics(),
+            "metrics": run.known_metrics(),
             "basis": run.summary().basis(),
             "intervals": BTreeMap::from_iter(intervals),
         })

@@ -12,7 +12,7 @@ pub struct Args {
     /// The smallest buffer to try
     #[arg(long, value_name = "SIZE", default_value = "100kB")]
     from: Bytes,
-    /// The largest (default: four times the scenario's)
+    /// The largest (default: all that the scenario's chip has, or else four times its buffer)
     #[arg(long, value_name = "SIZE")]
     to: Option<Bytes>,
     /// On how many seeds a size must pass
