@@ -11,6 +11,7 @@ use fabric_measure::{Figure, slowdown};
 use fabric_records::{
     Error, FaultKind, FaultRow, MessageRow, NodeName, NodeNames, Tier, WatchdogRow,
 };
+use itertools::Itertools;
 use rayon::iter::Either;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -61,7 +62,7 @@ pub struct Episode {
     /// the traffic whose paths the fault cut.
     pub culprits: Vec<ContributingTraffic>,
     /// How many QPs were sending through the origin when the first pause came. Zero if the
-    /// cause is one that no sender can prevent.
+    /// cause is one that no sender can prevent, or if the run keeps only totals of what some were sending.
     pub connections_at_start: u64,
     /// How many of those had backed off by then, during the message that they were sending.
     pub backed_off_at_start: u64,
@@ -119,10 +120,10 @@ pub struct ContributingTraffic {
 pub struct Victim {
     /// The tag.
     pub tag: Arc<str>,
-    /// How many there were.
-    pub messages: u64,
-    /// Their median slowdown, from all causes.
-    pub slowdown: Figure,
+    /// How many there were, unless the run keeps only totals of some.
+    pub messages: Option<u64>,
+    /// Their median slowdown, from all causes, on the same condition.
+    pub slowdown: Option<Figure>,
 }
 
 /// The slowest of the victims' messages from one host to another.
@@ -145,6 +146,8 @@ struct Participants {
     /// By tag, the slowdown of each message.
     victims: BTreeMap<Arc<str>, (Sampler<Slowdown>, u64)>,
     worst_victims: Vec<VictimMessage>,
+    /// The tags of the victims of which the run keeps only totals.
+    totalled: BTreeSet<Arc<str>>,
 }
 
 impl Episode {
@@ -187,7 +190,8 @@ impl Episode {
         };
         let pauses = analysis.pause_trees.pauses_of(tree, run_index).map(|(pause, _)| pause);
         let branches = branches(&ports, pauses, span, is_victim);
-        let worst_victims = std::mem::take(&mut participants.worst_victims);
+        let mut worst_victims = std::mem::take(&mut participants.worst_victims);
+        worst_victims.retain(|_| participants.totalled.is_empty());
         let (culprits, victims) = participants.finish();
         let struck = after_fault.iter().flat_map(|fault| [Some(fault.a), fault.b]);
         let firsts = culprits
@@ -275,15 +279,16 @@ fn links_disabled_by(fault: &FaultRow, run_index: &RunIndex) -> FxHashSet<PortKe
     cut.flat_map(|link| [(link.node, link.port), (link.peer, link.peer_port)]).collect()
 }
 
-/// The QPs that were sending through the origin as it began, and since when.
+/// The QPs that were sending through the origin as it began, and since when. There are none if a row stands for many
+/// slices, since that does not show whether its QP was sending or slow at that instant.
 fn sending_at_start(tree: &PauseTree, qps: &Qps) -> FxHashMap<u64, u64> {
     let start = Span::at(tree.span.from_ns);
-    let since = |qp: &QpTraffic| Some((qp.number, qp.during(start).first()?.span.from_ns));
-    qps.all()
-        .par_iter()
-        .filter(|qp| qp.is_sending_through(tree.origin, start))
-        .filter_map(since)
-        .collect()
+    let since = |qp: &QpTraffic| {
+        let message = qp.during(start).first()?;
+        Some((message.count == 1).then_some((qp.number, message.span.from_ns)))
+    };
+    let sending = qps.all().par_iter().filter(|qp| qp.is_sending_through(tree.origin, start));
+    sending.filter_map(since).collect::<Option<_>>().unwrap_or_default()
 }
 
 /// How many of those that were `sending` had backed off by then.
@@ -363,6 +368,8 @@ impl Participants {
             })
             .partition_map(|either| either);
         culprits.into_iter().for_each(|message| self.add_culprit(message, tree.span));
+        // The mean slowdown of a whole transfer says nothing of the few slices that met the pauses.
+        self.totalled.extend(hit.iter().filter(|it| it.2 > 1).map(|it| it.0.clone()).dedup());
         for &(_, slowdown, _, row) in &hit {
             self.offer_victim(row, slowdown, &run_index.names);
         }
@@ -414,11 +421,13 @@ impl Participants {
         culprits.truncate(TAGS_KEPT);
         let victim = |(tag, (slowdowns, messages)): (Arc<str>, (Sampler<Slowdown>, u64))| {
             let median = slowdowns.finish().percentile(50.0)?;
-            Some(Victim { tag, messages, slowdown: Figure(median.0) })
+            let (messages, slowdown) =
+                (!self.totalled.contains(&tag)).then_some((messages, Figure(median.0))).unzip();
+            Some(Victim { tag, messages, slowdown })
         };
-        let mut victims: Vec<_> = self.victims.into_iter().filter_map(victim).collect();
-        victims.sort_by_key(|victim| Reverse(victim.messages));
-        victims.truncate(TAGS_KEPT);
+        let most_first =
+            self.victims.into_iter().sorted_by_key(|(_, (_, messages))| Reverse(*messages));
+        let victims = most_first.filter_map(victim).take(TAGS_KEPT).collect();
         (culprits, victims)
     }
 }

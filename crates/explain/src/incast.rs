@@ -2,7 +2,7 @@
 //! pause.
 //!
 //! An incast is a read, or other messages that start at the same instant (`measure/incast.rs`) or
-//! nearly so (`staggered_incasts`). Back-offs are matched to it by message id, so those of other
+//! nearly so. Back-offs are matched to it by message id, so those of other
 //! traffic cannot count, and `incast_pauses` finds the pauses that are its own.
 
 use std::collections::BTreeSet;

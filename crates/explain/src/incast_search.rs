@@ -1,6 +1,8 @@
 //! Finds a run's incasts, and what happened at the queue of each.
 
-use fabric_measure::{Loads, delivered_ns, for_each_listed_incast};
+use std::ops::RangeInclusive;
+
+use fabric_measure::{ListedIncast, Loads, delivered_ns, for_each_incast_by_class};
 use fabric_model::units::Bytes;
 use fabric_records::{DropCause, Error, LoadKind, MessageRow, Records, Tier};
 use itertools::Itertools;
@@ -12,7 +14,6 @@ use crate::incast_pauses::IncastPauses;
 use crate::incast_share::note_minor;
 use crate::keys::PortKey;
 use crate::run_index::RunIndex;
-use crate::staggered_incasts::StaggeredIncasts;
 
 /// Back-offs, each as the position of its incast, its sender and its time. The time is zero if the
 /// message started on a QP that was already slow.
@@ -61,7 +62,7 @@ pub(super) fn incasts(analysis: &Analysis, loads: &Loads) -> Result<(Vec<Incast>
 #[derive(PartialEq, Eq, Hash)]
 enum Key {
     Read { first_id: u64, read: u64 },
-    Listed { receiver: u32, start_ns: u64 },
+    Listed { receiver: u32, priority: u8, starts_ns: RangeInclusive<u64> },
 }
 
 /// Finds the incasts and their back-offs. A long run's messages do not fit in memory, so they are
@@ -76,19 +77,23 @@ fn find(run_index: &RunIndex, loads: &Loads) -> Result<(Vec<Incast>, Backoffs), 
     };
     let (mut incasts, mut by_id) = (Vec::<Incast>::new(), messages.sorter());
 
-    // Every listed message with an incast's receiver and start belongs to it.
-    let is_listed = |row: &MessageRow| row.uses_network() && loads.may_be_in_listed_incast(row);
-    let mut simultaneous = FxHashMap::default();
-    for_each_listed_incast(messages, is_listed, |found| {
-        simultaneous.insert((found.receiver, found.start_ns), found.senders);
+    // Each priority has its own queues and pauses, so an incast has only one.
+    let priority_of =
+        |row: &MessageRow| loads.may_be_in_listed_incast(row).then_some(row.priority.into());
+    let mut listed = FxHashMap::<_, [Vec<ListedIncast>; 2]>::default();
+    for_each_incast_by_class(run_index.records, priority_of, |priority, found| {
+        let is_staggered = found.min_bytes > 0;
+        listed.entry((found.receiver, priority)).or_default()[usize::from(is_staggered)]
+            .push(found);
     })?;
-    let simultaneous_senders =
-        |message: &MessageRow| simultaneous.get(&(message.dst, message.start_ns?)).copied();
-    let staggered = StaggeredIncasts::of(run_index.records, |message| {
-        is_listed(message) && simultaneous_senders(message).is_none()
-    })?;
+    let containing = |message: &MessageRow, start_ns: u64| {
+        listed.get(&(message.dst, priority_of(message)?))?.iter().find_map(|in_order| {
+            let next = in_order.get(in_order.partition_point(|it| *it.starts_ns.end() < start_ns));
+            next.filter(|it| it.starts_ns.contains(&start_ns) && message.bytes >= it.min_bytes)
+        })
+    };
     let has_reads = run_index.summary.loads.iter().any(|load| load.kind == LoadKind::Reads);
-    if simultaneous.is_empty() && staggered.is_empty() && !has_reads {
+    if listed.is_empty() && !has_reads {
         return Ok((incasts, backoffs.sorter().sort()));
     }
 
@@ -97,16 +102,15 @@ fn find(run_index: &RunIndex, loads: &Loads) -> Result<(Vec<Incast>, Backoffs), 
     messages.for_each(|message| {
         let Some(start_ns) = message.start_ns.filter(|_| message.uses_network()) else { return };
         // Each message of a read is from another server, so its senders are counted as they come.
-        let (key, listed_senders) = match (loads.owner(message.id), simultaneous_senders(message)) {
-            (Some((load, read)), _) if load.kind == LoadKind::Reads => {
+        let (key, listed_senders) = match loads.owner(message.id) {
+            Some((load, read)) if load.kind == LoadKind::Reads => {
                 (Key::Read { first_id: load.first_id, read }, None)
             }
-            _ if !is_listed(message) => return,
-            (_, Some(senders)) => (Key::Listed { receiver: message.dst, start_ns }, Some(senders)),
-            (_, None) => {
-                let Some(found) = staggered.containing(message) else { return };
-                let start_ns = found.starts.from_ns;
-                (Key::Listed { receiver: message.dst, start_ns }, Some(found.senders))
+            _ => {
+                let Some(found) = containing(message, start_ns) else { return };
+                let (receiver, priority, starts_ns) =
+                    (message.dst, message.priority, found.starts_ns.clone());
+                (Key::Listed { receiver, priority, starts_ns }, Some(found.senders))
             }
         };
         let position = *positions.entry(key).or_insert_with(|| {

@@ -33,7 +33,6 @@ mod reruns;
 mod row_source;
 mod run_index;
 mod shortest_paths;
-mod staggered_incasts;
 mod waits;
 mod words;
 mod xoffs;

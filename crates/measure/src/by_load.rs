@@ -22,6 +22,7 @@ use crate::{Figure, Metric, Provenance, Samples};
 
 pub(super) const FAIRNESS_METRICS: [Metric; 2] = [Metric::Fairness, Metric::FairnessMin];
 
+const ITERATION_METRICS: [Metric; 2] = [Metric::IterationTime, Metric::IterationP99];
 const READ_METRICS: [Metric; 3] = [Metric::ReadP50, Metric::ReadP99, Metric::ReadMax];
 const WRITE_METRICS: [Metric; 3] = [Metric::WriteP50, Metric::WriteP99, Metric::WriteMax];
 
@@ -166,7 +167,7 @@ fn offer_operations(
             // The iterations of a job of programs are measured from its operations.
         } else if never_finished > 0 {
             if compute_ns.is_some() {
-                worst.offer_never_finished(&[Metric::IterationTime], never_finished, &source);
+                worst.offer_never_finished(&ITERATION_METRICS, never_finished, &source);
             }
             let metrics = match load.kind {
                 LoadKind::Reads => READ_METRICS,
@@ -187,7 +188,7 @@ fn offer_operations(
             if stuck.is_empty() {
                 offer_iterations(worst, operations);
             } else {
-                worst.offer_never_finished(&[Metric::IterationTime], stuck.len() as u64, &source);
+                worst.offer_never_finished(&ITERATION_METRICS, stuck.len() as u64, &source);
                 worst.offer_remainder(|worst| offer_iterations(worst, operations));
             }
         }
@@ -199,7 +200,7 @@ fn offer_operations(
     names
 }
 
-/// Offers the mean time of the iterations of a training job with these `collectives` and blocking
+/// Offers the times of the iterations of a training job with these `collectives` and blocking
 /// `checkpoints`. Any other load has no `compute_ns`.
 fn offer_iteration_time(
     worst: &mut WorstLoads,
@@ -213,6 +214,20 @@ fn offer_iteration_time(
         // No computation comes before the first collective, so the span lacks one.
         let time_ns = (span.0 + compute_ns) / collectives.len() as f64;
         worst.offer_from(Metric::IterationTime, source.load.as_deref(), time_ns, || source.clone());
+        // Each iteration lasts until the next begins, and the last has what remains.
+        let starts = Vec::from_iter(collectives.iter().filter_map(Operation::start_ns).sorted());
+        let others =
+            Vec::from_iter(starts.array_windows().map(|[from, until]| (until - from) as f64));
+        let last = span.0 + compute_ns - others.iter().sum::<f64>();
+        let p99 = Samples::from_iter(others.into_iter().chain([last])).percentile(99.0);
+        let maximum_of = is_maximum(99.0, starts.len()).then_some(starts.len() as u64);
+        let with_count = || Provenance { maximum_of, ..source.clone() };
+        worst.offer_from(
+            Metric::IterationP99,
+            source.load.as_deref(),
+            p99.unwrap_or(last),
+            with_count,
+        );
     }
 }
 

@@ -2,8 +2,8 @@
 //!
 //! A fault or a timeout can move a connection to another path. Switches then record the ports that
 //! its data took, but not those of its ACKs. So those are traced by the routes of each period in
-//! which the same links are down. If the data strays from its own trace, a timeout has changed what
-//! switches hash, and the ACKs are taken to cross every shortest path that is left.
+//! which the same links are down, and by the sender's record of each move. If the data still strays from
+//! its trace, the sender has left a dead port, and the ACKs are taken to cross every shortest path that is left.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
@@ -89,11 +89,11 @@ impl<'a> Detours<'a> {
     }
 
     /// Returns the paths that a `connection` with these `events` used, each with the time for
-    /// which it did. The `trace` is its path without faults, if it has one path.
+    /// which it did. If it has one path at a time, the `traces` are those that it would have had without faults.
     pub fn uses(
         &self,
         connection: Connection,
-        trace: Option<&Trace>,
+        traces: &[(Interval, Trace)],
         events: impl Iterator<Item = [u64; 4]>,
     ) -> Vec<(Interval, Path)> {
         let (mut periods, mut crossed) = (BTreeSet::new(), BTreeMap::<_, Interval>::new());
@@ -116,27 +116,30 @@ impl<'a> Detours<'a> {
         };
         for period in periods {
             let (span, routes) = (self.periods[period], self.routes(period));
-            let Some(trace) = trace else {
+            if traces.is_empty() {
                 uses.extend(shortest(period, span, (src, dst), of_data));
                 uses.extend(shortest(period, span, (dst, src), of_acks));
-                continue;
-            };
-            let tracer = routes.tracer.as_ref().filter(|_| !routes.down.is_empty());
-            let now = tracer.and_then(|tracer| tracer.retrace(trace));
-            let Trace { data, acks, .. } = now.as_ref().unwrap_or(trace);
-            let (data, acks) = (routes.ports_for(data), routes.ports_for(acks));
-            on_course.extend(data.iter().filter(|_| is_recorded).map(|&port| (period, port)));
-            // A message can be paused at its sender for so long that no switch records it.
-            let traced = data.iter().filter(|(node, _)| !is_recorded || *node == src);
-            let hops = traced.map(|&it| (it, of_data)).chain(acks.iter().map(|&it| (it, of_acks)));
-            uses.push((
-                span,
-                Path::Queues(hops.flat_map(|(port, priority)| paused.at(port, priority)).collect()),
-            ));
+            }
+            for (held, trace) in traces.iter().filter(|(held, _)| held.touches(span)) {
+                let tracer = routes.tracer.as_ref().filter(|_| !routes.down.is_empty());
+                let now = tracer.and_then(|tracer| tracer.retrace(trace));
+                let Trace { data, acks, .. } = now.as_ref().unwrap_or(trace);
+                let (data, acks) = (routes.ports_for(data), routes.ports_for(acks));
+                on_course.extend(data.iter().filter(|_| is_recorded).map(|&port| (period, port)));
+                // A message can be paused at its sender for so long that no switch records it.
+                let traced = data.iter().filter(|(node, _)| !is_recorded || *node == src);
+                let hops =
+                    traced.map(|&it| (it, of_data)).chain(acks.iter().map(|&it| (it, of_acks)));
+                let queues = hops.flat_map(|(port, priority)| paused.at(port, priority)).collect();
+                let (from_ns, until_ns) =
+                    (span.from_ns.max(held.from_ns), span.until_ns.min(held.until_ns));
+                uses.push((Interval { from_ns, until_ns }, Path::Queues(queues)));
+            }
         }
         for ((first, end, port), span) in crossed {
             uses.push((span, Path::Queues(paused.at(port, of_data).collect())));
-            if trace.is_some() && !(first..end).any(|period| on_course.contains(&(period, port))) {
+            if !traces.is_empty() && !(first..end).any(|period| on_course.contains(&(period, port)))
+            {
                 uses.extend((first..end).flat_map(|it| shortest(it, span, (dst, src), of_acks)));
             }
         }

@@ -4,15 +4,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use fabric_records::{Error, LoadKind, LongTable, MessageRow, Summary};
+use fabric_records::{Error, LoadKind, LongTable, MessageRow, Records, Summary};
 
 use super::by_load::{FAIRNESS_METRICS, backgrounds_that_share_tags, offer_fairness};
-use super::incast::for_each_incast_by_class;
+use super::incast::{for_each_incast_by_class, for_each_listed_incast};
 use super::worst::WorstLoads;
-use super::{
-    Backgrounds, HostGroups, JainSums, Loads, Throughput, Traffic, for_each_listed_incast,
-    throughput,
-};
+use super::{Backgrounds, HostGroups, JainSums, Loads, Throughput, Traffic, throughput};
 use crate::part::{Part, source_of};
 use crate::{Metric, Provenance};
 
@@ -64,7 +61,7 @@ pub fn offer_throughputs(
 pub fn offer_fairnesses(
     worst: &mut WorstLoads,
     summary: &Summary,
-    messages: &LongTable<MessageRow>,
+    records: &Records,
     traffic: &Traffic,
     host_groups: &HostGroups,
 ) -> Result<(), Error> {
@@ -72,7 +69,7 @@ pub fn offer_fairnesses(
     let is_listed = |message: &MessageRow| loads.owner(message.id).is_none();
     // The senders of one incast may have different tags, so incasts are also sought across tags.
     let mut of_all_tags = BTreeMap::<_, Vec<JainSums>>::new();
-    for_each_listed_incast(messages, is_listed, |incast| {
+    for_each_listed_incast(records, is_listed, |incast| {
         let group = host_groups.group_of(None, incast.receiver);
         of_all_tags.entry(group).or_default().push(incast.shares);
     })?;
@@ -85,7 +82,7 @@ pub fn offer_fairnesses(
         number.ok().map(|it| it as u32)
     };
     let mut by_tag = BTreeMap::<_, Vec<JainSums>>::new();
-    for_each_incast_by_class(messages, number_of_tag, |number, incast| {
+    for_each_incast_by_class(records, number_of_tag, |number, incast| {
         let tag = tags[number as usize];
         let group = host_groups.group_of(Some(tag), incast.receiver);
         by_tag.entry((tag, group)).or_default().push(incast.shares);
@@ -108,7 +105,7 @@ pub fn offer_fairnesses(
 pub fn offer_write_fairnesses(
     worst: &mut WorstLoads,
     summary: &Summary,
-    messages: &LongTable<MessageRow>,
+    records: &Records,
     traffic: &mut Traffic,
 ) -> Result<(), Error> {
     let loads = Loads::of(summary);
@@ -117,7 +114,7 @@ pub fn offer_write_fairnesses(
         let is_own =
             |it: &MessageRow| loads.writes_of(it).is_some_and(|it| it.first_id == load.first_id);
         let mut incasts = Vec::new();
-        for_each_listed_incast(messages, is_own, |it| incasts.push(it.shares_of_senders))?;
+        for_each_listed_incast(records, is_own, |it| incasts.push(it.shares_of_senders))?;
         traffic.fairness.add(incasts.iter().filter_map(JainSums::fairness));
         offer_incasts(
             worst,

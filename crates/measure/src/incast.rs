@@ -1,10 +1,13 @@
 //! Finds the messages that converge on one host, and measures the fairness among them.
 
-use std::hash::BuildHasher;
+mod staggered;
 
-use fabric_records::{Error, LongTable, MessageRow};
+use std::hash::BuildHasher;
+use std::ops::RangeInclusive;
+
+use fabric_records::{Error, MessageRow, Records};
 use itertools::Itertools;
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use super::{delivered_ns, elapsed_ns};
 use crate::Samples;
@@ -64,39 +67,69 @@ const MAX_COUNTERS: usize = 1 << 22;
 
 /// An incast that the load does not declare: messages that start together, for one host.
 pub struct ListedIncast {
+    /// That host.
     pub receiver: u32,
-    pub start_ns: u64,
+    /// From its first message's start to that of its last.
+    pub starts_ns: RangeInclusive<u64>,
+    /// The size from which a message that starts in that time belongs to it. It is 0 if all start at one instant.
+    pub min_bytes: u64,
+    /// How many different hosts send.
     pub senders: u64,
+    /// The throughputs of its messages.
     pub shares: JainSums,
     /// The same, for only the fastest message of each sender.
     pub shares_of_senders: JainSums,
 }
 
+impl ListedIncast {
+    /// Takes the sender and the bits of the [`share`] of each message, in order of sender.
+    fn of(
+        receiver: u32,
+        starts_ns: RangeInclusive<u64>,
+        min_bytes: u64,
+        messages: impl Iterator<Item = (u64, u64)>,
+    ) -> Self {
+        let (mut shares, mut shares_of_senders) = (JainSums::default(), JainSums::default());
+        let mut senders = 0;
+        for (_, own) in &messages.chunk_by(|&(src, _)| src) {
+            senders += 1;
+            let own = own.map(|it| it.1).filter(|&bits| bits != NO_SHARE).map(f64::from_bits);
+            if let Some(fastest) = own.inspect(|&it| shares.add(it)).reduce(f64::max) {
+                shares_of_senders.add(fastest);
+            }
+        }
+        Self { receiver, starts_ns, min_bytes, senders, shares, shares_of_senders }
+    }
+}
+
 /// The fairness of each incast among the messages that are `is_standalone`.
 pub fn fairnesses(
-    messages: &LongTable<MessageRow>,
+    records: &Records,
     is_standalone: impl Fn(&MessageRow) -> bool,
 ) -> Result<Samples<Fairness>, Error> {
     let mut fairnesses = Vec::new();
-    for_each_listed_incast(messages, is_standalone, |it| fairnesses.extend(it.shares.fairness()))?;
+    for_each_listed_incast(records, is_standalone, |it| fairnesses.extend(it.shares.fairness()))?;
     Ok(fairnesses.into_iter().collect())
 }
 
 /// Finds the incasts among the messages that are `is_standalone` and use the network.
-pub fn for_each_listed_incast(
-    messages: &LongTable<MessageRow>,
+pub(crate) fn for_each_listed_incast(
+    records: &Records,
     is_standalone: impl Fn(&MessageRow) -> bool,
     mut visit: impl FnMut(ListedIncast),
 ) -> Result<(), Error> {
-    for_each_incast_by_class(messages, |it| is_standalone(it).then_some(0), |_, it| visit(it))
+    for_each_incast_by_class(records, |it| is_standalone(it).then_some(0), |_, it| visit(it))
 }
 
-/// Does so for the messages of each class on their own, and gives each incast with its class.
-pub(crate) fn for_each_incast_by_class(
-    messages: &LongTable<MessageRow>,
+/// Finds the incasts among the messages of each class that use the network, and gives each with its class. Those whose
+/// messages start at one instant come first, and the others are sought among the large messages that remain.
+pub fn for_each_incast_by_class(
+    records: &Records,
     class_of: impl Fn(&MessageRow) -> Option<u32>,
     mut visit: impl FnMut(u32, ListedIncast),
 ) -> Result<(), Error> {
+    let (messages, min_bytes) =
+        (records.messages.except_slices(), staggered::min_bytes(&records.ports));
     // Most messages start alone. Counting them by a hash rules those out, for a byte each.
     let counters = messages.len().min(MAX_COUNTERS).next_power_of_two();
     let counter_of = |message: &MessageRow| {
@@ -104,38 +137,58 @@ pub(crate) fn for_each_incast_by_class(
         let key = (u64::from(class_of(message)?) << u32::BITS | u64::from(message.dst), start_ns);
         Some((FxBuildHasher.hash_one(key) as usize % counters, key))
     };
-    let (mut counts, mut candidates) = (vec![0_u8; counters], messages.sorter());
+    let mut counts = vec![0_u8; counters];
     messages.for_each(|message| {
         if let Some((counter, _)) = counter_of(message) {
             counts[counter] = counts[counter].saturating_add(1);
         }
     })?;
-    let mut place = 0;
-    messages.for_each(|message @ &MessageRow { src, .. }| {
-        if let Some((counter, (class_and_dst, start_ns))) = counter_of(message)
-            && usize::from(counts[counter]) >= MIN_INCAST_SOURCES
-        {
-            place += 1;
-            let bits = share(message).map_or(NO_SHARE, f64::to_bits);
-            candidates.push([class_and_dst, start_ns, src.into(), place, bits]);
+    let (mut together, mut large, mut place) = (messages.sorter(), messages.sorter(), 0);
+    messages.for_each(|message @ &MessageRow { src, dst, bytes, .. }| {
+        let Some((counter, (class_and_dst, start_ns))) = counter_of(message) else { return };
+        place += 1;
+        let row = [
+            class_and_dst,
+            start_ns,
+            src.into(),
+            place,
+            share(message).map_or(NO_SHARE, f64::to_bits),
+        ];
+        if usize::from(counts[counter]) >= MIN_INCAST_SOURCES {
+            together.push(row);
+        }
+        if min_bytes.get(&dst).is_some_and(|&least| bytes >= least) {
+            large.push(row);
         }
     })?;
-    let candidates = candidates.sort();
-    let groups = candidates.iter().chunk_by(|&[it, start_ns, ..]| (it, start_ns));
-    for ((class_and_dst, start_ns), group) in &groups {
-        let (mut shares, mut shares_of_senders) = (JainSums::default(), JainSums::default());
-        let mut senders = 0;
-        for (_, own) in &group.chunk_by(|&[_, _, src, ..]| src) {
-            senders += 1;
-            let own =
-                own.map(|[.., bits]| bits).filter(|&bits| bits != NO_SHARE).map(f64::from_bits);
-            if let Some(fastest) = own.inspect(|&it| shares.add(it)).reduce(f64::max) {
-                shares_of_senders.add(fastest);
-            }
+
+    let class = |class_and_dst: u64| (class_and_dst >> u32::BITS) as u32;
+    let (together, mut instants) = (together.sort(), FxHashSet::default());
+    for (instant @ (both, start_ns), group) in
+        &together.iter().chunk_by(|&[it, start_ns, ..]| (it, start_ns))
+    {
+        let group = group.map(|[_, _, src, _, bits]| (src, bits));
+        let incast = ListedIncast::of(both as u32, start_ns..=start_ns, 0, group);
+        if incast.senders >= MIN_INCAST_SOURCES as u64 {
+            instants.insert(instant);
+            visit(class(both), incast);
         }
-        if senders >= MIN_INCAST_SOURCES as u64 {
-            let (class, receiver) = ((class_and_dst >> u32::BITS) as u32, class_and_dst as u32);
-            visit(class, ListedIncast { receiver, start_ns, senders, shares, shares_of_senders });
+    }
+    let large = large.sort();
+    let others = large.iter().filter(|&[both, start_ns, ..]| !instants.contains(&(both, start_ns)));
+    for (both, rows) in &others.chunk_by(|&[it, ..]| it) {
+        let rows = Vec::from_iter(rows.map(|[_, start_ns, src, _, bits]| (start_ns, src, bits)));
+        for starts in staggered::bursts(rows.iter().map(|it| (it.0, it.1))) {
+            let later = &rows[rows.partition_point(|it| it.0 < *starts.start())..];
+            let own = later
+                .iter()
+                .take_while(|it| starts.contains(&it.0))
+                .map(|it| (it.1, it.2))
+                .sorted();
+            visit(
+                class(both),
+                ListedIncast::of(both as u32, starts, min_bytes[&(both as u32)], own),
+            );
         }
     }
     Ok(())

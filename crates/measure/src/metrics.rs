@@ -101,8 +101,8 @@ impl Measures {
         }
         let messages = records.messages.except_slices();
         flows::offer_throughputs(&mut of_loads, run, messages, &traffic, backgrounds, host_groups)?;
-        flows::offer_fairnesses(&mut of_loads, run, messages, &traffic, host_groups)?;
-        flows::offer_write_fairnesses(&mut of_loads, run, messages, &mut traffic)?;
+        flows::offer_fairnesses(&mut of_loads, run, records, &traffic, host_groups)?;
+        flows::offer_write_fairnesses(&mut of_loads, run, records, &mut traffic)?;
 
         let of_jobs = of_loads.of_jobs();
         let (mut metrics, mut sources) = (Metrics::default(), Provenances::new());

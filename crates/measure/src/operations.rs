@@ -59,6 +59,11 @@ impl Operation {
         Some((last_ns - first_ns).into())
     }
 
+    /// When work on it began, if any of its messages was delivered.
+    pub(crate) fn start_ns(&self) -> Option<u64> {
+        Some(self.span_ns?.0)
+    }
+
     /// Whether the operation has several messages, so that they can be compared for fairness.
     pub fn is_incast(&self) -> bool {
         self.shares.count > 1

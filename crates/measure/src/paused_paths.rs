@@ -153,35 +153,35 @@ impl Routing<'_> {
     ) -> Vec<(Interval, Path)> {
         let Self { paused, tracer, graph, detours } = self;
         let Connection { src, dst, of_data, of_acks } = connection;
-        let detoured = detours.as_ref().map(|it| it.uses(connection, trace.as_ref(), events));
-        let Some(trace) = trace else {
-            let priorities = || [of_data, of_acks].into_iter().dedup();
-            let ends = graph.only_links(src, dst).cartesian_product(priorities());
-            let ends = Path::Queues(ends.flat_map(|(port, it)| paused.at(port, it)).collect());
-            let mut uses = detoured.unwrap_or_else(|| {
-                let ways = [(src, dst), (dst, src)].into_iter().cartesian_product(priorities());
-                let paths =
-                    ways.flat_map(|((a, b), it)| paused.on_all(graph.shortest_paths(a, b), it));
-                paths.map(|path| (Interval::ALWAYS, path)).collect()
+        let Some(first) = trace else {
+            let ways = [((src, dst), of_data), ((dst, src), of_acks)];
+            let ends = ways.into_iter().flat_map(|((a, b), priority)| {
+                graph.only_ports(a, b).flat_map(move |port| paused.at(port, priority))
             });
-            uses.insert(0, (Interval::ALWAYS, ends));
+            let mut uses = vec![(Interval::ALWAYS, Path::Queues(ends.collect()))];
+            match detours {
+                Some(detours) => uses.extend(detours.uses(connection, &[], events)),
+                None => uses.extend(ways.into_iter().flat_map(|((a, b), priority)| {
+                    paused
+                        .on_all(graph.shortest_paths(a, b), priority)
+                        .map(|it| (Interval::ALWAYS, it))
+                })),
+            }
             return uses;
         };
-        detoured.unwrap_or_else(|| {
-            let later = moves.filter_map(|[_, at_ns, port, entropy]| {
-                let port = PortId((port as u16).checked_sub(1)?);
-                Some((at_ns, tracer.as_ref()?.moved(&trace, port, entropy as u16)?))
-            });
-            let mut uses = vec![(Interval::ALWAYS, paused.on(&trace, connection))];
-            for (before, (at_ns, trace)) in later.enumerate() {
-                uses[before].0.until_ns = at_ns;
-                uses.push((
-                    Interval { from_ns: at_ns, until_ns: NEVER },
-                    paused.on(&trace, connection),
-                ));
+        let mut traces = vec![(Interval::ALWAYS, first)];
+        for [_, at_ns, port, entropy] in moves {
+            let port = (port as u16).checked_sub(1).map(PortId);
+            let moved = |port| tracer.as_ref()?.moved(&traces[0].1, port, entropy as u16);
+            if let Some(trace) = port.and_then(moved) {
+                traces.last_mut().expect("there is a first").0.until_ns = at_ns;
+                traces.push((Interval { from_ns: at_ns, until_ns: NEVER }, trace));
             }
-            uses
-        })
+        }
+        match detours {
+            Some(detours) => detours.uses(connection, &traces, events),
+            None => traces.iter().map(|(span, it)| (*span, paused.on(it, connection))).collect(),
+        }
     }
 }
 

@@ -112,10 +112,11 @@ impl<'a> Graph<'a> {
         self.links_towards(host, other).exactly_one().ok()
     }
 
-    /// For each of two hosts that has only one link towards the other, the ports at both ends of that.
-    pub fn only_links(&self, a: u32, b: u32) -> impl Iterator<Item = PortKey> {
-        let links = self.only_link(a, b).into_iter().chain(self.only_link(b, a));
-        links.flat_map(|it| [(it.node, it.port), (it.peer, it.peer_port)])
+    /// The ports by which all traffic from the host `src` to the host `dst` leaves the first and reaches the second,
+    /// as far as each has only one link towards the other.
+    pub fn only_ports(&self, src: u32, dst: u32) -> impl Iterator<Item = PortKey> {
+        let first = self.only_link(src, dst).map(|it| (it.node, it.port));
+        first.into_iter().chain(self.only_link(dst, src).map(|it| (it.peer, it.peer_port)))
     }
 
     /// The ports of `node` that lead to `peer`.
@@ -123,7 +124,7 @@ impl<'a> Graph<'a> {
         self.links_of(node).filter(move |link| link.peer == peer).map(|link| (link.node, link.port))
     }
 
-    /// Returns the shortest paths from the host `src` to the host `dst`, but for their [`Self::only_links`]. A
+    /// Returns the shortest paths from the host `src` to the host `dst`, but for their [`Self::only_ports`]. A
     /// host uses all its planes, even if one is longer, so its paths are the shortest from each of its links.
     pub fn shortest_paths(&self, src: u32, dst: u32) -> ShortestPaths {
         let [a, b] = [(src, dst), (dst, src)]

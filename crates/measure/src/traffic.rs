@@ -130,7 +130,7 @@ impl Traffic {
         let is_standalone = |message: &MessageRow| loads.owner(message.id).is_none();
         let tag_of = |message: &MessageRow| is_standalone(message).then(|| message.tag.clone());
         let throughput = || throughput::by_key(messages, tag_of, summary.simulated_time_ns);
-        let incasts = || fairnesses(messages, is_standalone);
+        let incasts = || fairnesses(records, is_standalone);
         let ((throughput, incasts), slowdown) = parallel::join(
             || parallel::join(throughput, incasts),
             || slowdowns::by_size(summary, records),

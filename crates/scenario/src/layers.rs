@@ -87,12 +87,13 @@ impl LayerStack {
             );
             layers.replace(&FAULT_KEYS, name.under("fault_file"));
         }
+        let files = layers.tables.len();
         layers.add_assignments(request)?;
         if layers.tables.is_empty() {
             let remedy = "name a scenario file, or give --topology and --flows";
             return Err(Error::new("there is nothing to run", remedy));
         }
-        layers.add_schemes(request)?;
+        layers.add_schemes(request, files)?;
         if let Some(name) = &request.profile {
             layers
                 .tables
@@ -137,14 +138,17 @@ impl LayerStack {
         Ok(())
     }
 
-    /// Adds the request's schemes, and gives a label to each plug-in that any layer lists.
-    fn add_schemes(&mut self, request: &Request) -> Result<(), Error> {
+    /// Adds the request's schemes, and gives a label to each plug-in that any layer lists. A path that the request lists
+    /// is its label's `base` over those of the first so many `files`, but an assignment to that key wins.
+    fn add_schemes(&mut self, request: &Request, files: usize) -> Result<(), Error> {
         self.tables.iter_mut().try_for_each(plugins::label_paths)?;
-        if !request.plugins.is_empty() {
-            self.tables.push(schemes_layer(&request.plugins)?.only(|key| key != "schemes"));
+        for listed in [&request.schemes, &request.plugins] {
+            if listed.iter().any(|name| plugins::is_path(name)) {
+                self.tables.insert(files, schemes_layer(listed)?.only(|key| key != "schemes"));
+            }
         }
         if !request.schemes.is_empty() {
-            self.tables.push(schemes_layer(&request.schemes)?);
+            self.tables.push(schemes_layer(&request.schemes)?.only(|key| key == "schemes"));
         }
         Ok(())
     }

@@ -239,3 +239,18 @@ fn pauses_that_go_on_after_an_incast_has_ended_are_not_its_own() {
     assert_eq!(incasts[0].timeliness(), BackoffTiming::TooLate);
     assert!(answer.contains("of that was not traced to an incast"), "{answer}");
 }
+
+#[test]
+fn a_small_message_of_another_priority_does_not_clear_an_incast() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']\ntopology = { kind = 'star', hosts = 65 }\nswitch.xoff = '50kB'\nflows = [{ file = 'f.csv' }]",
+    );
+    let rows = String::from_iter((2..65).map(|src| format!("{src},0,1000000,0,3\n")));
+    test_dir.write("f.csv", format!("src,dst,bytes,start_ns,priority\n1,0,1000,0,0\n{rows}"));
+    test_dir.call("run scenario.toml --out out").exits(0);
+    let verdict: Value =
+        serde_json::from_slice(&std::fs::read(test_dir.path("out/verdict.json")).unwrap()).unwrap();
+    let incasts = verdict["incasts"].as_array().unwrap();
+    assert!(incasts.len() == 1 && incasts[0]["priority"] == 3, "{incasts:#?}");
+    assert_eq!(incasts[0]["answer"], "too_late");
+}

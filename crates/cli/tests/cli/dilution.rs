@@ -250,3 +250,42 @@ fn flows_of_other_tags_change_no_figure_of_a_tag() {
     assert!(few["fairness"].as_f64().unwrap() < 0.5);
     assert_eq!(few["fairness"], many["fairness"]);
 }
+
+fn figures_of(test_dir: &TestDir) -> serde_json::Value {
+    let printed = test_dir.call("run scenario.toml --json").exits(0).stdout;
+    serde_json::from_str::<serde_json::Value>(&printed).unwrap()["runs"][0]["metrics"].take()
+}
+
+#[test]
+fn an_incast_is_as_unfair_if_its_senders_start_a_nanosecond_apart() {
+    // Pauses share the receiver's link by ingress port, and seven of the eight senders use one port.
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['pfc-only']
+        topology = { kind = 'clos', leaves = 2, hosts_per_leaf = 8, spines = 1, leaf_uplinks = 1 }
+        switch.xoff = '50kB'
+        flows = [{ file = 'f.csv' }]",
+    );
+    let [together, apart] = [0, 1].map(|gap_ns| {
+        let rows =
+            [1].into_iter().chain(8..15).map(|src| format!("{src},0,1000000,{}\n", src * gap_ns));
+        test_dir.write("f.csv", format!("src,dst,bytes,start_ns\n{}", String::from_iter(rows)));
+        figures_of(&test_dir)["fairness_min"].as_f64().unwrap()
+    });
+    assert!(together < 0.8 && (apart - together).abs() < 0.01, "{together} and {apart}");
+}
+
+#[test]
+fn a_quick_job_does_not_hide_the_slow_iterations_of_a_training_load() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']
+        topology = { kind = 'star', hosts = 8 }
+        training = [{ ranks = '0-3', bytes = '1MiB', iterations = 3, compute = '7ms' }]
+        [[jobs]]
+        ranks = '4-7'
+        model = { parameters = 1e5, layers = 2, hidden = 64, sequence = 64 }
+        compute.forward = '50us'",
+    );
+    let figures = figures_of(&test_dir);
+    let [mean, p99] = ["iteration_time", "iteration_p99"].map(|it| figures[it].as_f64().unwrap());
+    assert!(mean > 7e6 && (mean..1.05 * mean).contains(&p99), "{figures}");
+}

@@ -68,6 +68,7 @@ mod outdated;
 mod own_files;
 mod page;
 mod pause_bound;
+mod paused_shares;
 mod pcap;
 mod perfetto;
 mod placement;

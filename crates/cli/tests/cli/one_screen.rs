@@ -134,7 +134,7 @@ fn the_next_commands_lead_from_one_seed_to_a_configuration_with_the_users_flags(
     assert!(one_screen(&five_seeds).contains("On the worst of 5 seeds"));
     assert_eq!(next_command(&five_seeds)[..2], ["config", "export"]);
     follow(&test_dir, &five_seeds);
-    assert!(test_dir.path("results/scenario-3/config").is_dir());
+    assert!(test_dir.path("results/scenario-2/config").is_dir());
 }
 
 #[test]

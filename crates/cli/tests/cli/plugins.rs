@@ -428,3 +428,16 @@ fn the_librarys_conformance_check_keeps_each_run_in_a_folder_of_its_own() {
     fabric_bench::check_conformance("dctcp", &["reads.bytes=4kB".into()], &options).unwrap();
     assert_eq!(fabric_bench::find_runs(test_dir.path("o")).unwrap().len(), 3);
 }
+
+#[test]
+fn a_varied_module_replaces_the_one_that_gave_a_plug_in_its_label() {
+    let test_dir = TestDir::with_scenario(MIXED);
+    build_example(&test_dir, "dctcp");
+    let vary = "--vary scheme.dctcp-plugin.base=dctcp.wasm,hpcc";
+    test_dir.call(&format!("sweep scenario.toml --scheme dctcp.wasm {vary} --out s")).exits(0);
+    test_dir.call("run scenario.toml --scheme dctcp,hpcc --out o").exits(0);
+    let table = std::fs::read_to_string(test_dir.path("s/sweep.csv")).unwrap();
+    for scheme in ["dctcp", "hpcc"] {
+        assert!(table.contains(&test_dir.run_folder("o", scheme, 1).digest()), "{table}");
+    }
+}

@@ -106,7 +106,8 @@ fn the_victims_that_are_named_are_those_that_waited() {
         let tagged = scenario(routing, fault, &incast_and_probes(tag_of));
         let explanation = explained(run(&tagged));
         let episode = &explanation.episodes[0];
-        let named = BTreeMap::from_iter(episode.victims.iter().map(|it| (&*it.tag, it.messages)));
+        let named =
+            BTreeMap::from_iter(episode.victims.iter().map(|it| (&*it.tag, it.messages.unwrap())));
         let case = format!("{routing} {fault}: {held} were held, and {named:?} are named");
         println!("{case}");
         assert_eq!((episode.origin.peer, episode.are_paths_certain), (0, true), "{case}");

@@ -38,7 +38,8 @@ fn the_runs_of_each_release_are_checked_explained_and_judged_by_their_latest_req
 fn the_runs_of_each_release_are_compared_with_their_repetition_by_this_one() {
     for commit in COMMITS {
         let test_dir = unpacked(commit);
-        let compared = test_dir.call("compare o o/hpcc/seed-1/scenario.toml --out c").exits(0);
+        let compared =
+            test_dir.call("compare o o/hpcc/seed-1/scenario.toml --scheme hpcc --out c").exits(0);
         compared.prints("No setting").prints("Every figure is the same").prints("Different builds");
     }
     let test_dir = unpacked("8e71031c");

@@ -331,7 +331,9 @@ fn of_repeated_collective(cx: &Context, miss: &Miss) -> Result<Breakdown, Error>
     Ok(Breakdown {
         costs,
         whole,
-        bound: Some(bound).filter(|it| it.figure > 1.0),
+        // A percentile may leave the slowest iterations out, and so be below a bound on the mean.
+        bound: Some(bound)
+            .filter(|it| it.figure > 1.0 && miss.requirement.metric != Metric::IterationP99),
         job: load.and_then(|it| it.job),
     })
 }

@@ -127,7 +127,14 @@ impl FaultEffects {
 impl Display for Victim {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
         let Self { tag, messages, slowdown } = self;
-        let messages = counted(*messages, &format!("{} message", name_tag(tag)));
+        let Some((messages, slowdown)) = messages.zip(*slowdown) else {
+            return write!(
+                out,
+                "{} traffic (the condensed run does not show by how much)",
+                name_tag(tag)
+            );
+        };
+        let messages = counted(messages, &format!("{} message", name_tag(tag)));
         match slowdown.0.is_finite() {
             true => write!(out, "{messages} (median FCT slowdown {})", Slowdown(slowdown.0)),
             false => write!(out, "{messages} (most never delivered)"),
@@ -257,12 +264,14 @@ impl Episode {
             .worst_victims
             .iter()
             .map(|it| format!("{} to {} ({})", it.src, it.dst, show(Unit::Times, it.slowdown.0)));
-        match listed(&self.victims).zip(listed(worst)) {
-            Some((victims, worst)) => format!(
-                "It held up traffic that had no part in it: {victims}. The worst slowdowns were from {worst}."
-            ),
-            None => "No other traffic is known to have met these pauses.".to_owned(),
-        }
+        let Some(victims) = listed(&self.victims) else {
+            return "No other traffic is known to have met these pauses.".to_owned();
+        };
+        let worst = listed(worst).map(|it| format!(" The worst slowdowns were from {it}."));
+        format!(
+            "It held up traffic that had no part in it: {victims}.{}",
+            worst.unwrap_or_default()
+        )
     }
 }
 

@@ -9,13 +9,12 @@ use crate::random::mix;
 use crate::record::Event;
 
 impl QueuePair {
-    /// Records the QP's path if that is no longer what it was `before`, and the run's paths are to be
-    /// traced afterwards.
+    /// Records the QP's path if that is no longer what it was `before`. Switches record only data, so the
+    /// way of its ACKs is traced from this.
     #[cold]
     pub fn record_move(&self, before: QpAttrs, cx: &mut Context<'_>) {
         let QpAttrs { id: qp, port, entropy, .. } = self.attrs;
-        let is_traced = cx.fabric.path_records().is_none() && !cx.fabric.nics_can_restart;
-        if is_traced && (port, entropy) != (before.port, before.entropy) {
+        if !cx.fabric.nics_can_restart && (port, entropy) != (before.port, before.entropy) {
             cx.record(Event::QpMoved { qp, port, entropy });
         }
     }
