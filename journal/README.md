@@ -285,6 +285,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - 840 [Doubting the origins of pauses in a condensed run](840-doubting-the-origins-of-pauses.md), superseded by [981](981-recording-what-set-a-pause-off.md)
 - 930 [One wording for figures, marks and differences](930-one-wording-for-figures-marks-and-differences.md)
 - 1242 [Whether a change exceeds the noise](1242-before-and-after.md)
+- 1910 [One place combines seeds](1910-one-place-combines-seeds.md)
+- 1911 [Causes, load by load](1911-causes-load-by-load.md)
 
 ## Sweeps, searches and advice
 

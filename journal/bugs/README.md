@@ -468,6 +468,34 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [Lists and plots showed unsure as a miss, and estimates as exact](lists-and-plots-show-unsure-as-a-miss.md)
 - [A run that `until` stopped was shown as awaited and infinitely slow](stopped-run-is-shown-as-awaited-and-infinitely-slow.md)
 - [The timeout of a clear-to-send that was overtaken was not traced](timeout-of-a-clear-to-send-is-not-traced.md)
+- [With any fault, `paused_share` lost track of moved ACKs](any-fault-makes-paused-share-lose-track-of-moved-acks.md)
+- [The figures so far counted a checkpoint twice](checkpoints-so-far-exceed-their-size-if-gpus-share-a-nic.md)
+- [A cluster's page of ticked runs put them on the wrong sides](cluster-compare-puts-ticked-runs-on-the-wrong-sides.md)
+- [`compare` called a fourfold slowdown negligible](compare-calls-a-fourfold-slowdown-negligible-if-one-seed-loses-a-read.md)
+- [The answer of `compare` left out a new deadlock](compare-headline-leaves-out-a-new-deadlock.md)
+- [`compare` hid the parameters of a plug-in that was built again](compare-hides-the-parameters-of-a-rebuilt-plug-in.md)
+- [`compare` passed a side that failed on a seed that the other lacked](compare-passes-a-side-that-failed-on-an-unmatched-seed.md)
+- [`compare` ran a scenario under other schemes than the folder's](compare-runs-a-scenario-under-other-schemes-than-the-folders.md)
+- [`compare` showed two equal texts for a missing cable](compare-shows-two-equal-texts-for-a-missing-cable.md)
+- [`compare` took its own runs for the first side](compare-takes-its-own-runs-for-the-first-side.md)
+- [A condensed run miscounted the senders that had backed off](condensed-run-miscounts-the-senders-that-had-backed-off.md)
+- [A condensed run understated what pauses cost their victims](condensed-run-understates-what-pauses-cost-their-victims.md)
+- [`fairness_min` passed an incast whose senders start a nanosecond apart](fairness-passes-an-unfair-incast-whose-senders-start-a-nanosecond-apart.md)
+- [`iteration_p99` left out a `[[training]]` load](iteration-p99-passes-by-leaving-out-a-training-load.md)
+- [A leaf without ECN was not named beside another named switch](leaf-without-ecn-is-not-named-beside-another-named-switch.md)
+- [One small message of another priority cleared an incast](one-small-message-of-another-priority-clears-an-incast.md)
+- [Other traffic was blamed between loads that share no link](other-traffic-is-blamed-for-loads-that-share-no-link.md)
+- [Four faults of the pages](pages-lose-clicks-ticks-and-say-what-packets-did-not-do.md)
+- [Python's `compare` could not go on](python-compare-cannot-go-on-after-ctrl-c.md)
+- [Python's `compare` failed in a forked process](python-compare-fails-on-results-in-a-forked-process.md)
+- [`compare` took an object's settings from whatever was in its folder](python-compare-pairs-old-figures-with-the-folders-new-settings.md)
+- [Recording paths turned a failed limit on pauses into a pass](recording-paths-turns-a-failed-limit-on-pauses-into-a-pass.md)
+- [Seeds with packets got the error of the estimated ones](seeds-that-went-on-to-packets-get-the-error-of-the-estimated-ones.md)
+- [A slow host that held up ACKs was never a suspect](slow-host-that-holds-up-acks-is-never-a-suspect.md)
+- [A sprayed load was charged for pauses that its ACKs bypass](sprayed-load-is-charged-for-pauses-that-its-acks-bypass.md)
+- [The table of `run` cut the load's name out of a requirement](table-of-run-cuts-the-loads-name-out-of-a-requirement.md)
+- [Too few credits were blamed on the line rate](too-few-credits-are-blamed-on-the-line-rate.md)
+- [The worst seed was shown as exact beside estimated seeds](worst-seed-is-shown-as-exact-beside-estimated-seeds.md)
 
 ## Sweeps, searches and advice
 
@@ -552,6 +580,20 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A sweep did not count certain misses against their limit](sweep-does-not-count-certain-misses-against-their-limit.md)
 - [`--survive link` passed an answer that another cut failed](survive-link-passes-an-answer-that-another-cut-fails.md)
 - [Advice showed a gain between two different seeds](advice-shows-a-gain-between-two-seeds.md)
+- [`--seeds auto` left the best scheme without a rank](auto-seeds-drop-the-best-scheme-and-call-another-the-clear-leader.md)
+- [`buffer` answered more than the chip has](buffer-answers-more-than-the-chip-has.md)
+- [A design with more of an unpriced part was called the cheapest](cheapest-design-is-named-although-it-has-more-of-an-unpriced-part.md)
+- [The design with fewer seeds won](designs-are-ranked-on-different-numbers-of-seeds-in-silence.md)
+- [One kind of failure cost more GPU-hours than the year has](kind-of-failure-costs-more-gpu-hours-than-the-year-has.md)
+- [One timeout of a checkpoint was counted for the whole failure](one-timeout-of-a-late-checkpoint-is-counted-for-the-whole-failure.md)
+- [`--scheme` replaced a varied plug-in in silence](scheme-flag-replaces-a-varied-plug-in-in-silence.md)
+- [A slow storage link cost nothing if the checkpoint came early](slow-storage-link-costs-nothing-if-the-checkpoint-comes-early.md)
+- [A stopped run had infinite and zero figures in JSON and CSV](stopped-run-has-infinite-and-zero-figures-in-json-and-csv.md)
+- [The suggested `advise` skipped the seed that had failed](suggested-advise-says-no-change-is-needed-after-a-failed-run.md)
+- [The command for more seeds repeated the finished runs](suggested-command-for-more-seeds-repeats-the-finished-runs.md)
+- [The suggested command lost a path with `engine=` in it](suggested-command-loses-a-path-with-engine-in-it.md)
+- [A sweep of `coverage` wrote two columns of that name](sweep-of-coverage-writes-two-columns-of-one-name.md)
+- [A sweep varied a key that another replaces](sweep-varies-a-key-that-another-replaces.md)
 
 ## Imports, exports and calibration
 

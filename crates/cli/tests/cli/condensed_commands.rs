@@ -288,9 +288,21 @@ fn an_incast_is_not_excused_by_a_pause_that_its_queue_only_took_over() {
     assert_eq!(whole, condensed);
 }
 
+/// What `explain` prints for a run of `scenario` with all its rows, and for a condensed one.
+fn explained_whole_and_condensed(scenario: &str) -> [String; 2] {
+    let test_dir = TestDir::with_scenario(scenario);
+    [1_000_000, 1000].map(|rows| {
+        test_dir
+            .call(&format!("run scenario.toml --set records.max_slice_rows={rows} --out {rows}"))
+            .exits(0);
+        let printed = test_dir.call(&format!("explain {rows}")).exits(0).stdout;
+        Vec::from_iter(printed.split_whitespace()).join(" ")
+    })
+}
+
 #[test]
-fn an_episode_of_a_condensed_run_gives_no_counts_or_slowdowns_that_only_slices_could_show() {
-    let test_dir = TestDir::with_scenario(
+fn an_episode_of_a_condensed_run_does_not_count_the_senders_that_had_backed_off() {
+    let [whole, condensed] = explained_whole_and_condensed(
         "schemes = ['dctcp']
         topology = { kind = 'clos', leaves = 2, hosts_per_leaf = 8, spines = 1, leaf_uplinks = 1 }
         switch.xoff = '50kB'
@@ -298,15 +310,21 @@ fn an_episode_of_a_condensed_run_gives_no_counts_or_slowdowns_that_only_slices_c
         training = [{ ranks = '0,8', bytes = '64MiB' }, { tag = 'other', ranks = '1,9', bytes = '64MiB' }]
         reads = [{ servers = '2-7', clients = '9', start = '3ms', bytes = '1MiB' }]",
     );
-    let [whole, condensed] = [1_000_000, 1000].map(|rows| {
-        test_dir
-            .call(&format!("run scenario.toml --set records.max_slice_rows={rows} --out {rows}"))
-            .exits(0);
-        let printed = test_dir.call(&format!("explain {rows}")).exits(0).stdout;
-        Vec::from_iter(printed.split_whitespace()).join(" ")
-    });
-    for words in ["At the first pause", "`training` message"] {
-        assert!(whole.contains(words) && !condensed.contains(words), "{whole}\n\n{condensed}");
-    }
+    let words = "At the first pause";
+    assert!(whole.contains(words) && !condensed.contains(words), "{whole}\n\n{condensed}");
+}
+
+#[test]
+fn an_episode_of_a_condensed_run_gives_no_counts_or_slowdowns_that_only_slices_could_show() {
+    let [whole, condensed] = explained_whole_and_condensed(
+        "schemes = ['pfc-only']
+        topology = { kind = 'clos', leaves = 2, hosts_per_leaf = 8, spines = 1, leaf_uplinks = 4 }
+        switch.xoff = '50kB'
+        nccl.buffsize = '256KiB'
+        training = [{ ranks = '0,8', bytes = '128MiB' }]
+        reads = [{ servers = '1-7', clients = '9', start = '3ms', bytes = '1MiB' }]",
+    );
+    let words = "`training` message";
+    assert!(whole.contains(words) && !condensed.contains(words), "{whole}\n\n{condensed}");
     assert!(condensed.contains("`training` traffic (the condensed run"), "{condensed}");
 }
