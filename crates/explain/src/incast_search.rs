@@ -80,12 +80,7 @@ fn find(run_index: &RunIndex, loads: &Loads) -> Result<(Vec<Incast>, Backoffs), 
     // Each priority has its own queues and pauses, so an incast has only one.
     let priority_of =
         |row: &MessageRow| loads.may_be_in_listed_incast(row).then_some(row.priority.into());
-    let mut listed = FxHashMap::<_, [Vec<ListedIncast>; 2]>::default();
-    for_each_incast_by_class(run_index.records, priority_of, |priority, found| {
-        let is_staggered = found.min_bytes > 0;
-        listed.entry((found.receiver, priority)).or_default()[usize::from(is_staggered)]
-            .push(found);
-    })?;
+    let listed = listed_incasts(run_index, priority_of)?;
     let containing = |message: &MessageRow, start_ns: u64| {
         listed.get(&(message.dst, priority_of(message)?))?.iter().find_map(|in_order| {
             let next = in_order.get(in_order.partition_point(|it| *it.starts_ns.end() < start_ns));
@@ -144,6 +139,22 @@ fn find(run_index: &RunIndex, loads: &Loads) -> Result<(Vec<Incast>, Backoffs), 
         }
     }
     Ok((incasts, joined.sort()))
+}
+
+/// By receiver and priority, the incasts whose messages start together, and then the staggered ones.
+type Listed = FxHashMap<(u32, u32), [Vec<ListedIncast>; 2]>;
+
+fn listed_incasts(
+    run_index: &RunIndex,
+    priority_of: impl Fn(&MessageRow) -> Option<u32> + Sync,
+) -> Result<Listed, Error> {
+    let mut listed = Listed::default();
+    for_each_incast_by_class(run_index.records, priority_of, |priority, found| {
+        let is_staggered = found.min_bytes > 0;
+        listed.entry((found.receiver, priority)).or_default()[usize::from(is_staggered)]
+            .push(found);
+    })?;
+    Ok(listed)
 }
 
 /// Leaves out reads from a single server, which are no incasts.

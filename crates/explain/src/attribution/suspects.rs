@@ -110,19 +110,22 @@ pub(super) fn of(
     }
 
     // Other loads can change a figure that counts pauses only through the pauses that they cause.
-    let counts_pauses = matches!(
+    let cause = if counts_pauses(metric) { Cause::Pauses } else { Cause::OtherTraffic };
+    if let Some(removal) = other_loads {
+        add(true, cause, removal);
+    }
+    Ok(suspects)
+}
+
+fn counts_pauses(metric: Metric) -> bool {
+    matches!(
         metric,
         Metric::PausedShare
             | Metric::PausedShareMax
             | Metric::LongestPause
             | Metric::PauseFrames
             | Metric::Deadlocks
-    );
-    let cause = if counts_pauses { Cause::Pauses } else { Cause::OtherTraffic };
-    if let Some(removal) = other_loads {
-        add(true, cause, removal);
-    }
-    Ok(suspects)
+    )
 }
 
 /// The groups of tables of `[switch.named]` that are taken away together. One table may help and another harm, so

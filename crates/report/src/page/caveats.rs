@@ -11,11 +11,11 @@ use super::scorecard::{MAX_COLUMNS, best_first};
 #[derive(Clone, Copy, PartialEq)]
 pub enum Windows {
     /// Its times and bandwidths agree with the run's metrics.
-    HaveCorrected,
+    Corrected,
     /// It shows what happened when or where, which only the fluid model knows of the whole run.
-    HaveLeft,
+    LeftAlone,
     /// It has figures of both kinds, and those that the windows have corrected bear the sign of an estimate.
-    HaveCorrectedSome,
+    CorrectedSome,
 }
 
 /// The section shows what these `metrics` are taken from, so their estimates are given beside it.
@@ -30,8 +30,8 @@ pub fn above(comparison: &Comparison, metrics: &[Metric], windows: Windows) -> M
         @if let Some(for_some) = those_that(Variant::has_fluid_tables) {
             aside.fluid {
                 "This section is drawn from the fluid model" (for_some)
-                @if has_windows && windows == Windows::HaveCorrected { ", with the corrections of the windows. " }
-                @else if has_windows && windows == Windows::HaveCorrectedSome { ", and the windows have corrected only the figures with a ~. " }
+                @if has_windows && windows == Windows::Corrected { ", with the corrections of the windows. " }
+                @else if has_windows && windows == Windows::CorrectedSome { ", and the windows have corrected only the figures with a ~. " }
                 @else { ", and no packets have corrected it. " }
                 @for &metric in metrics { (estimates(comparison, metric.into()).unwrap_or_default()) }
             }

@@ -74,10 +74,9 @@ pub fn html(comparison: &Comparison) -> String {
             ..it
         })
     };
-    let corrected =
-        |it, metrics: &[Metric]| with_caveats(it, metrics, caveats::Windows::HaveCorrected);
+    let corrected = |it, metrics: &[Metric]| with_caveats(it, metrics, caveats::Windows::Corrected);
     let from_tables =
-        |it, metrics: &[Metric]| with_caveats(it, metrics, caveats::Windows::HaveLeft);
+        |it, metrics: &[Metric]| with_caveats(it, metrics, caveats::Windows::LeftAlone);
     let sections = [
         corrected(iterations::section(comparison), &[Metric::IterationTime]),
         corrected(plots::speed(comparison), &[Metric::ReadP99, Metric::BusBandwidth]),
@@ -90,7 +89,7 @@ pub fn html(comparison: &Comparison) -> String {
         from_tables(why::section(comparison), &[]),
         scorecard::section(comparison),
         appendix::assumptions(comparison),
-        with_caveats(appendix::figures(comparison), &[], caveats::Windows::HaveCorrectedSome),
+        with_caveats(appendix::figures(comparison), &[], caveats::Windows::CorrectedSome),
         from_tables(super::counters::section(comparison), &[]),
     ];
     let sections = Vec::from_iter(sections.into_iter().flatten());

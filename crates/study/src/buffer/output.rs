@@ -54,6 +54,26 @@ json!({ "bytes": size.0, "fault": failure, "unsure": sized.unsure.contains(size)
 }
 
 impl SizedScheme {
+    fn differences_from_real_switches(&self) -> String {
+        let mut text = String::new();
+        if !self.beyond_chip.is_empty() {
+            text += &format!(
+                "\n  That needs other switches than the scenario's: {}.",
+                self.beyond_chip.join("; ")
+            );
+        }
+        if self.has_watchdog_acted {
+            text +=
+                "\n  With that size the lossless watchdog acted, which no switch on sale would do.";
+        }
+        if self.has_reached_queue_limit {
+            text += "\n  With that size a real switch with this queue limit would have dropped \
+                     packets, where the model pauses the senders. `--set switch.queue_limit=none` \
+                     shows a real switch.";
+        }
+        text
+    }
+
     fn text(&self, fresh_seeds: &str) -> String {
         let Self { scheme, search, .. } = self;
         let size = |bytes: Bytes| show(Unit::Bytes, bytes.as_f64());
@@ -101,21 +121,7 @@ impl SizedScheme {
                 size(smallest)
             ),
         };
-        if !self.beyond_chip.is_empty() {
-            text += &format!(
-                "\n  That needs other switches than the scenario's: {}.",
-                self.beyond_chip.join("; ")
-            );
-        }
-        if self.has_watchdog_acted {
-            text +=
-                "\n  With that size the lossless watchdog acted, which no switch on sale would do.";
-        }
-        if self.has_reached_queue_limit {
-            text += "\n  With that size a real switch with this queue limit would have dropped \
-                     packets, where the model pauses the senders. `--set switch.queue_limit=none` \
-                     shows a real switch.";
-        }
+        text += &self.differences_from_real_switches();
         let lucky = search.0.range(..smallest).filter(|(_, failure)| failure.is_none());
         let lucky: Vec<_> = lucky.map(|(&bytes, _)| size(bytes)).collect();
         if !lucky.is_empty() {

@@ -90,14 +90,16 @@ pub fn run(args: &Args, cluster: Option<&Path>) -> Outcome {
 
     let verdict = DesignVerdict::of(designs.into_values().collect(), notes);
     publish(&verdict, &out, output, &String::from_iter(details.into_values()))?;
-    let endings = Vec::from_iter(endings.into_values());
-    let ending = Ending {
+    Ok(of_all(&Vec::from_iter(endings.into_values())).exit(args.require))
+}
+
+fn of_all(endings: &[Ending]) -> Ending {
+    Ending {
         is_complete: endings.iter().all(|ending| ending.is_complete),
         went_as_asked: endings.iter().all(|ending| ending.went_as_asked),
         passes: endings.iter().any(|ending| ending.passes),
         may_pass_later: endings.iter().any(|ending| ending.may_pass_later),
-    };
-    Ok(ending.exit(args.require))
+    }
 }
 
 /// Gives every design as many seeds as any asks for, since each is judged by its worst.
