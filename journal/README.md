@@ -409,6 +409,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - 955 [The cluster and the live fabric, tried from outside](955-the-cluster-and-the-live-fabric-from-outside.md)
 - 956 [A client's message waits by two clocks](956-a-wait-by-two-clocks.md)
 - 957 [Loopback addresses are taken in turn](957-loopback-addresses-in-turn.md)
+- 1820 [1820. Nothing slow stops a node's heartbeat](1820-nothing-slow-stops-the-heartbeat.md)
+- 1821 [1821. Neighbours go on from bookmarks](1821-bookmarks-for-outcomes.md)
 
 ## Tests, builds, reviews and documents
 

@@ -1103,6 +1103,20 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [Earlier clients sent the token across the network to an upgraded fabric](earlier-clients-send-the-token-to-an-upgraded-fabric.md)
 - [A message failed early for an outage from before it was sent](message-fails-for-an-outage-from-before-it-was-sent.md)
 - [A leaf that never ran at time zero believed a NIC that had](leaf-believes-a-nic-that-started-at-time-zero-without-it.md)
+- [The clients of a NIC with 128 connections ignored `--wait` when its disk hung](clients-of-a-full-nic-ignore-wait-when-its-disk-hangs.md)
+- [A copied `fabric.json` sent clients to their own loopback address](copied-fabric-json-has-a-loopback-address.md)
+- [With default timers a message could fail after 110 s](default-give-up-is-less-than-120-s.md)
+- [A NIC whose copies were all lost served an empty inbox while the host that knew better was down](emptied-rack-serves-an-empty-inbox-while-its-sender-is-down.md)
+- [After three million messages of load, a fabric never came back from a restart](fabric-with-a-long-load-never-recovers-from-a-restart.md)
+- [With TLS, 256 hosts on two machines never served again after `down` and `up`](large-fabric-on-two-machines-never-serves-after-down-and-up.md)
+- [After `live gone`, a replacement delivered again what the earlier rack had delivered while it was cut off](load-is-delivered-twice-after-live-gone.md)
+- [After an inbox was full for a moment, a message failed while a later one was crossing](message-fails-while-a-later-one-crosses.md)
+- [A NIC that waited for its leaf kept closed connections, and refused new clients](nic-that-waits-for-its-leaf-shuts-new-clients-out.md)
+- [`client.py recv` freed messages that it could not print](python-client-frees-messages-that-it-could-not-print.md)
+- [A record that showed overflows was replaced by one in which the promise was kept](record-forgets-the-overflows-of-a-lost-disk.md)
+- [One slow disk at a NIC or a leaf made messages fail](slow-disk-of-a-nic-or-leaf-fails-messages.md)
+- [An upgrade left a journal's last copy at a former backup](upgrade-strands-a-journal-on-a-third-machine.md)
+- [After an upgrade, `live up` refused the options that had made the fabric](upgraded-fabric-cannot-take-a-corrected-law.md)
 
 ## Tests, builds, reviews and documents
 
