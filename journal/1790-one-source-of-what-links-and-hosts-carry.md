@@ -22,4 +22,10 @@ The spacing of updates is shortened to an eighth of the watchdog's bound. The le
 
 ## Lists of rates
 
-Hosts and ports each built their list of rates by reading all their faults for every time, which took 6 and 17 s for 50,000 flaps. Both now use one sweep, `fault::least_in_force`.
+Hosts and ports each built their list of rates by reading all their faults for every time, which took 6 and 17 s for 50,000 flaps. Both now use one sweep, `fault::least_in_force`. A run with that many of both takes 0.22 s of CPU time in place of 43, with the same digest.
+
+## What else changed
+
+`scripts/same-results` compared 90 hostile scenarios with 265ee6e6, and 81 were the same in every table. Three of the others have a reduce, one has `swift` at a slow receiver and one has `drop`. Four differ only in the priority of their `restore` rows.
+
+The new campaign, which draws every setting and fault, passed seeds 0 to 2,499. It found no broken promise, and no difference between the fast paths and the general ones.

@@ -12,7 +12,7 @@ Automatic credits begin with PFC's automatic headroom, which was worked out for 
 
 ## Fix
 
-`memory_for_round_trips` gives a NIC no cells, and takes the default reaction time. So the credits of a fabric with neither stay as they were. The search for the worst frame now steps by cost as well as by cell, which takes 33 steps in place of 4,100 for each call.
+`memory_for_round_trips` gives a NIC no cells, and takes the default reaction time. So the credits of a fabric with neither stay as they were. The search for the worst frame now steps by cost as well as by cell, which takes 33 steps in place of 4,100 for each call. A run on a star of 3,000 hosts takes 0.70 s of CPU time in place of 1.35.
 
 ## Test
 

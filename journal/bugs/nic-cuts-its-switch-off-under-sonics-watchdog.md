@@ -23,4 +23,4 @@ The engine's `a_leafs_storm_on_one_priority_leaves_the_other_priorities_of_its_h
 
 ## Cost
 
-Digests change under `drop` and `forward` if a leaf storms or freezes for long. A NIC with several ports then leaves that leaf only by its timeouts. They change under the lossless watchdog if a storm is reported for another priority than 3.
+Digests change under `drop` and `forward` if a leaf storms or freezes for long. A NIC with several ports then leaves that leaf only by its timeouts.

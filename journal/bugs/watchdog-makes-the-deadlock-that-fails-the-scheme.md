@@ -20,4 +20,4 @@ The engine's `a_cycle_that_only_the_lossless_watchdogs_releases_have_closed_is_n
 
 ## Cost
 
-One more copy for such a run, until it locks. Its digest changes if a `deadlock` becomes a `slow_cycle`.
+One more copy for such a run, until it locks. No digest changes.

@@ -43,3 +43,19 @@ fn doca_rtt_fills_a_long_path_once_max_rtt_allows_it() {
     let message = &long.set("scheme.doca-rtt.max_rtt", "5ms").deliver().messages()[0];
     assert!(slowdown(message) < 1.1, "it took {} ns", took_ns(message));
 }
+
+#[test]
+fn a_slow_sender_that_is_still_to_come_changes_nothing_at_a_nic_that_sprays() {
+    let planes = "servers = { count = 4, gpus = 1, nics = 4 }\ntopology.kind = 'rail-optimised'";
+    let flows =
+        (0..24).map(|it| flow(it % 4, (it + 1 + it / 4 % 3) % 4, 50_000 + 7_001 * u64::from(it)));
+    for scheme in ["pfc-only", "nscc", "rccc"] {
+        let setup = (Setup::new(planes).scheme(scheme).flows(flows.clone()))
+            .set("switch.xoff", "20kB")
+            .set("nic.path_selection", "reps")
+            .set("nic.recovery", "selective-repeat");
+        let late = "kind = 'slow_sender', a = 0, rate = '1Gbps', at = '1s'";
+        let with_fault = setup.clone().load("faults", late).deliver();
+        assert_eq!(with_fault.messages(), setup.deliver().messages(), "{scheme}");
+    }
+}

@@ -4,7 +4,8 @@
 //! All ports share the host's rate, and take turns at it. Frames still cross their links at the full rate. Those
 //! that the NIC makes itself, such as ACKs and PFC frames, do not wait for the host.
 //!
-//! Such a NIC never takes the loop in `routine.rs`, and this file takes the place of `transmitter.rs`.
+//! Such a NIC never takes the loop in `routine.rs`, and this file takes the place of `transmitter.rs` while the host
+//! is slow.
 
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +51,16 @@ impl Throttle {
         if self.timer <= now {
             self.timer = Time::NEVER;
         }
+    }
+
+    /// Returns whether the host is slow `now`, or has yet to give a packet that it began while it was. If not,
+    /// nothing is left of its earlier packets.
+    pub fn is_in_force(&mut self, now: Time) -> bool {
+        let is_in_force = self.ready_at > now || self.rates.is_limited(now);
+        if !is_in_force {
+            self.last_packet = Duration::ZERO;
+        }
+        is_in_force
     }
 
     /// Charges the host for a packet that begins `now`. The NIC fetches one packet ahead, so the host loses no

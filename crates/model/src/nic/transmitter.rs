@@ -39,7 +39,7 @@ impl Nic {
 
     #[inline(never)]
     fn serve_from(&mut self, port: usize, cx: &mut Context<'_>) {
-        if self.throttle.is_some() {
+        if self.throttle.as_mut().is_some_and(|it| it.is_in_force(cx.now)) {
             return self.schedule_throttled(cx);
         }
         let Self { tx_ports, sender, pfc_timers, next_slow_path_timer, .. } = self;
