@@ -15,7 +15,11 @@ pub(crate) struct Serial(#[serde_as(as = "Base64")] pub Vec<u8>);
 
 impl Serial {
     pub fn of(pem: &str) -> Option<Self> {
-        let certificate = CertificateDer::from_pem_slice(pem.as_bytes()).ok()?;
+        Self::of_der(&CertificateDer::from_pem_slice(pem.as_bytes()).ok()?)
+    }
+
+    pub fn of_der(der: &[u8]) -> Option<Self> {
+        let certificate = CertificateDer::from(der);
         Some(Self(webpki::EndEntityCert::try_from(&certificate).ok()?.serial().into()))
     }
 }

@@ -17,6 +17,7 @@ use crate::machine;
 use crate::members::{Addresses, DEFAULT_COPIES, Members, removal_of, server_name};
 
 const MIN_TOKEN_LENGTH: usize = 16;
+pub(crate) const TIME_TO_CONNECT: Duration = Duration::from_secs(2);
 /// The highest number of a server. Each that is added takes a new one.
 pub(crate) const MAX_NUMBER: usize = 1000;
 
@@ -175,7 +176,8 @@ impl ServerFile {
 
     /// What counts the server that runs with this file as a machine.
     pub(crate) fn own_machine(&self) -> String {
-        self.machine.clone().or_else(machine::identity).unwrap_or_else(|| machine::UNKNOWN.into())
+        let name = self.machine.as_deref().map(machine::named);
+        name.or_else(machine::identity).unwrap_or_else(|| machine::UNKNOWN.into())
     }
 
     pub(crate) fn own_addresses(&self) -> Addresses {
@@ -285,19 +287,28 @@ pub(crate) fn listening_address(url: &str) -> std::net::SocketAddr {
 
 /// An HTTP client that trusts `authority` and nobody else.
 pub(crate) fn http(authority: Option<&str>, identity: Option<&KeyPair>) -> Result<reqwest::Client> {
+    http_with(authority, identity, |builder| builder)
+}
+
+/// As [`http`], with `more` settings.
+pub(crate) fn http_with(
+    authority: Option<&str>,
+    identity: Option<&KeyPair>,
+    more: impl FnOnce(reqwest::ClientBuilder) -> reqwest::ClientBuilder,
+) -> Result<reqwest::Client> {
     _ = cryptography().install_default();
     let build = || {
         let trusted = reqwest::Certificate::from_pem_bundle(authority.unwrap_or("").as_bytes())?;
         let mut builder = reqwest::Client::builder()
             .tls_certs_only(trusted)
             .no_proxy()
-            .connect_timeout(Duration::from_secs(2))
+            .connect_timeout(TIME_TO_CONNECT)
             .pool_idle_timeout(Duration::from_secs(20));
         if let Some(KeyPair { certificate, key }) = identity {
             let both = format!("{key}\n{certificate}");
             builder = builder.identity(reqwest::Identity::from_pem(both.as_bytes())?);
         }
-        builder.build()
+        more(builder).build()
     };
     build().map_err(|error| {
         Kind::Invalid.because(format!("a certificate is wrong: {}", crate::Error::from(error)))

@@ -10,10 +10,12 @@ use std::path::Path;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use serde::{Deserialize, Serialize};
 
+use crate::api::{ChangeToken, RequestId};
 use crate::certificates::{Endorsement, Serial, certificates_in};
 use crate::error::{Kind, Result};
 use crate::members::MAX_SERVERS;
 use crate::rewrite::rewrite;
+use crate::server_client::ServerClient;
 use crate::{ClusterFile, Hash, ServerFile};
 
 /// Starts a `token` in a server's file that is only the hash.
@@ -21,8 +23,9 @@ const HASHED: &str = "hashed_";
 /// Starts a bearer token that is a [`Proof`].
 const PROOF: &str = "server.";
 
-/// Lets a server whose certificate does not count hand over what it has saved. A server learns it from
-/// a request with the token or from a peer, and keeps it in its folder.
+/// Lets a server whose certificate does not count hand over what it has saved. A server learns it from the
+/// requests of users and of its peers, and keeps it in its folder. Nobody can ask for it, so a copy of a
+/// server's file does not lead to it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct HandOverKey(Hash);
 
@@ -35,6 +38,24 @@ impl HandOverKey {
     pub fn hash(self) -> blake3::Hash {
         blake3::hash(blake3::Hash::from(self.0).as_bytes())
     }
+
+    /// Shows that the server whose certificate has this `serial` has the key. No other can pass that off as its own.
+    pub fn answer(self, nonce: RequestId, serial: &Serial) -> Hash {
+        let statement =
+            serde_json::to_vec(&("a server's answer", nonce, serial)).expect("it is plain data");
+        blake3::keyed_hash(blake3::Hash::from(self.0).as_bytes(), &statement).into()
+    }
+}
+
+/// The bearer token that only lets a caller ask which certificates are revoked.
+pub(crate) fn question_of(token_hash: blake3::Hash) -> String {
+    let derived = blake3::derive_key("fabric-bench: a question", token_hash.as_bytes());
+    format!("question.{}", blake3::Hash::from(derived))
+}
+
+/// Whether a `bearer` token is a server's.
+pub(crate) fn is_proof(bearer: &str) -> bool {
+    bearer.starts_with(PROOF)
 }
 
 /// What a server gives in place of the token.
@@ -83,6 +104,12 @@ impl ServerFile {
         ClusterFile { token: self.bearer(None), ..self.cluster.clone() }
     }
 
+    /// Calls the server of this file with its own credentials, which it trusts whatever its list.
+    pub(crate) fn client_of_itself(&self) -> Result<ServerClient> {
+        let itself = ClusterFile { servers: vec![self.own_addresses().api], ..self.as_caller() };
+        Ok(ServerClient::to_each(&itself)?.remove(0))
+    }
+
     /// The token, if the file has that itself and not just its hash.
     pub(crate) fn token(&self) -> Option<&str> {
         self.written_hash().is_none().then_some(&self.cluster.token)
@@ -94,6 +121,14 @@ impl ServerFile {
 
     fn written_hash(&self) -> Option<blake3::Hash> {
         self.cluster.token.strip_prefix(HASHED)?.parse().ok()
+    }
+
+    /// This file with another `token`, as a file has it.
+    pub(crate) fn with_token(&self, token: &str) -> Self {
+        Self {
+            cluster: ClusterFile { token: token.to_owned(), ..self.cluster.clone() },
+            ..self.clone()
+        }
     }
 
     /// This file with only the token's hash, unless the server has no certificate to call with.
@@ -119,6 +154,30 @@ impl ServerFile {
 
     fn statement(&self) -> Vec<u8> {
         format!("fabric-bench: a server's call\n{}", self.token_hash()).into()
+    }
+}
+
+impl ChangeToken {
+    /// The request for the server that has `file`, signed with the key in that.
+    pub fn for_server(file: &ServerFile, token: &str) -> Self {
+        Self { token: token.to_owned(), signature: file.sign(&Self::statement(file, token)) }
+    }
+
+    /// Whether the server that has `file`, and refuses the `revoked` certificates, may obey. One without a
+    /// certificate has only the token to go by.
+    pub fn is_signed_for(&self, file: &ServerFile, revoked: &BTreeSet<Serial>) -> bool {
+        let all = file.clone().authorities().take().unwrap_or_default();
+        let is_sound = |signature: &Endorsement| {
+            signature.serial().is_some_and(|it| !revoked.contains(&it))
+                && signature
+                    .verify(&Self::statement(file, &self.token), &certificates_in(&all).collect())
+                    .is_some()
+        };
+        file.serial().is_none() || self.signature.as_ref().is_some_and(is_sound)
+    }
+
+    fn statement(file: &ServerFile, token: &str) -> Vec<u8> {
+        format!("fabric-bench: a new token\n{}\n{token}", file.token_hash()).into()
     }
 }
 

@@ -4,16 +4,22 @@
 //! begin by themselves. `cluster setup` leaves a permit beside the servers' files, and the first start
 //! uses it up. That is either [`init`], or the start of a server from its file in that very folder.
 
+use std::collections::BTreeMap;
 use std::fs::{self, Metadata};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use fabric_durable::{AtomicFile, folder_of};
+use futures_util::future::join_all;
 
-use crate::api::{GetStatus, Init};
+use crate::api::{GetStatus, Init, IsBlank, ShareMembers};
+use crate::certificates::certificates_in;
+use crate::config::MAX_NUMBER;
 use crate::error::{At, Error, Kind, Result};
+use crate::members::{DEFAULT_COPIES, Members};
 use crate::server_client::ServerClient;
+use crate::setup::{server_file, servers_in};
 use crate::{ClusterFile, Hash, Remote, ServerFile};
 
 /// How servers say that they wait for a first start.
@@ -80,6 +86,7 @@ pub(crate) fn use_permit(
 pub fn init(dir: &Path, is_forced: bool) -> Result<()> {
     let remote = Remote::open(dir)?;
     if is_forced || has_permit(dir) {
+        tell_later_list(&remote, dir)?;
         // Every server is needed anyway. So the permit is kept until each has answered.
         for server in ServerClient::to_each(&ClusterFile::read(dir)?)? {
             let init = |_| server.call_although_unhealthy(&Init {});
@@ -88,6 +95,56 @@ pub fn init(dir: &Path, is_forced: bool) -> Result<()> {
         remove_permit(dir)?;
     }
     remote.call(&GetStatus {}).map(drop).map_err(|error| explain(dir, error))
+}
+
+/// If servers have been added or removed since `setup`, and every server's folder is empty, this gives them the list
+/// that the files in `dir` make. The first servers would otherwise wait for removed ones, and the added ones for them.
+fn tell_later_list(remote: &Remote, dir: &Path) -> Result<()> {
+    let indices = servers_in(dir).unwrap_or_default();
+    let files = indices.iter().map(|&index| ServerFile::read(&server_file(dir, index)));
+    let mut files = files.collect::<Result<Vec<_>>>()?;
+    let cluster = ClusterFile::read(dir)?;
+    let has_file = |url: &String| files.iter().any(|file| file.own_addresses().api == *url);
+    let is_first_list =
+        |file: &ServerFile| file.joins.is_none() && file.cluster.servers == cluster.servers;
+    if !cluster.servers.iter().all(has_file) || files.iter().all(is_first_list) {
+        return Ok(());
+    }
+    let servers =
+        BTreeMap::from_iter(files.iter().map(|file| (file.index(), file.own_addresses())));
+    let last = (0..MAX_NUMBER).rfind(|&it| {
+        servers.contains_key(&it) || server_file(dir, it).with_extension("removed").exists()
+    });
+    let mut authorities = Vec::new();
+    let all = Vec::from_iter(files.iter_mut().filter_map(|file| file.authorities().clone()));
+    for certificate in all.iter().flat_map(|it| certificates_in(it)) {
+        authorities.extend((!authorities.contains(&certificate)).then_some(certificate));
+    }
+    let mut members = Members {
+        version: 1,
+        removed: (0..=last.unwrap_or(0)).filter(|it| !servers.contains_key(it)).collect(),
+        copies: files[0].copies.unwrap_or(servers.len().max(DEFAULT_COPIES)),
+        authorities: (!all.is_empty()).then(|| authorities.join("\n") + "\n"),
+        servers,
+        ..Members::default()
+    };
+    let clients = files.iter().map(ServerFile::client_of_itself).collect::<Result<Vec<_>>>()?;
+    for server in &clients {
+        if !remote
+            .wait(remote.client.on_any_server(|_| server.call_although_unhealthy(&IsBlank {})))?
+        {
+            return Ok(());
+        }
+    }
+    for file in &files {
+        members = ServerFile { added: Vec::new(), ..file.clone() }
+            .endorse_all(members.clone())
+            .unwrap_or(members);
+    }
+    // The servers pass it on, so any one of them is enough.
+    let share = ShareMembers { known: Some(members) };
+    let told = remote.wait(join_all(clients.iter().map(|it| it.call_although_unhealthy(&share))));
+    told.into_iter().reduce(Result::or).transpose().map(drop)
 }
 
 /// Says what to do if the `error` is that the servers wait for a first start, which the cluster in `dir` has had.

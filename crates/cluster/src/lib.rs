@@ -9,7 +9,7 @@
 //! | Part | Holds |
 //! |---|---|
 //! | [`setup`], [`first_start`], [`local`], [`slurm`] | making a cluster's files, and starting its processes |
-//! | `members`, `votes`, `added`, [`resize`] | the list of servers, and changing it |
+//! | `members`, `votes`, `added`, [`resize`], [`token`] | the list of servers, and changing it or the token |
 //! | `placement` | which servers hold a file, without I/O |
 //! | `run` | the rules of a run's attempts, without I/O |
 //! | `catalog` | the records, and what their union says, without I/O |
@@ -18,7 +18,7 @@
 //! | `store`, `bundle` | a server's files and records, and a run folder packed as one |
 //! | `earlier` | the readers of earlier versions' stores and ledgers |
 //! | [`listener`], `server_client` | the two ends of a request: TLS, the token and deadlines |
-//! | `credentials`, `endorsement`, `revocation` | how a server proves itself, and whose certificates count |
+//! | `credentials`, `endorsement`, `revocation`, `vetting` | how a server proves itself, and whose certificates count |
 //! | `gang` | the workers that share one split run, or the windows of a sampled one |
 
 mod added;
@@ -57,8 +57,10 @@ mod server_client;
 pub mod setup;
 pub mod slurm;
 mod store;
+pub mod token;
 mod transfer;
 mod unauthenticated;
+mod vetting;
 mod votes;
 pub mod worker;
 

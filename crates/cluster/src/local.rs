@@ -142,7 +142,7 @@ impl Folder {
     pub fn status(&self) -> Result<ClusterStatus> {
         let client = Client::new(&ClusterFile::read(&self.cluster_file())?)?;
         let client = client.with_retry_timeout(Duration::ZERO);
-        let known = single_threaded_runtime()?.block_on(client.call(&GetStatus {}));
+        let known = single_threaded_runtime()?.block_on(client.status());
         let mut known = known.unwrap_or_else(|error| ClusterStatus {
             warnings: vec![error.message],
             ..ClusterStatus::default()

@@ -29,12 +29,41 @@ pub(crate) fn identity() -> Option<String> {
     Some(boot_id.trim().to_owned()).filter(|id| !id.is_empty())
 }
 
-/// Whether a server's `machine` is a name from its operator, and not a boot id.
-pub(crate) fn is_name(machine: &str) -> bool {
-    machine != UNKNOWN && uuid::Uuid::try_parse(machine).is_err()
+/// The machine that an operator calls `name`. It never has the form of a boot id.
+pub(crate) fn named(name: &str) -> String {
+    if is_boot_id(name) { format!("{name} (by name)") } else { name.to_owned() }
 }
 
-/// Counts the machines that are known to differ. An [`UNKNOWN`] one may be any of the others.
+/// Whether a server's `machine` is a name from its operator, and not a boot id.
+pub(crate) fn is_name(machine: &str) -> bool {
+    machine != UNKNOWN && !is_boot_id(machine)
+}
+
+fn is_boot_id(machine: &str) -> bool {
+    machine.parse::<uuid::fmt::Hyphenated>().is_ok()
+}
+
+/// Counts the machines that are known to differ. An [`UNKNOWN`] one may be any of the others, and a boot id may be
+/// that of any machine with a name.
 pub(crate) fn count<'a>(machines: impl IntoIterator<Item = &'a String>) -> usize {
-    BTreeSet::from_iter(machines.into_iter().filter(|&machine| machine != UNKNOWN)).len().max(1)
+    let known = BTreeSet::from_iter(machines.into_iter().filter(|&machine| machine != UNKNOWN));
+    let names = known.iter().filter(|it| is_name(it)).count();
+    names.max(known.len() - names).max(1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_and_a_boot_id_may_be_one_machine() {
+        let [one, other] = [(); 2].map(|()| uuid::Uuid::new_v4());
+        let [alpha, beta, boot, other_boot] =
+            [named("alpha"), named("beta"), one.to_string(), other.to_string()];
+        assert_eq!(count([&alpha, &boot, &alpha]), 1);
+        assert_eq!([count([&alpha, &boot, &beta]), count([&alpha, &boot, &other_boot])], [2, 2]);
+        for name in [other.to_string(), other.simple().to_string()] {
+            assert_eq!(count([&named(&name), &boot]), 1);
+        }
+    }
 }

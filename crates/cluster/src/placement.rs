@@ -36,11 +36,11 @@ impl Placement {
             return able;
         }
         let mut holders = ranked_for(file, able);
-        let mut known = holders.iter().copied().filter(|it| self.machines[it] != machine::UNKNOWN);
-        if let Some(first) = known.next()
-            && let Some(second) = known.find(|it| self.machines[it] != self.machines[&first])
-        {
-            holders.sort_by_key(|&it| it != first && it != second);
+        let differ = |pair: &[usize; 2]| machine::count(pair.map(|it| &self.machines[&it])) == 2;
+        let mut pairs =
+            holders.iter().flat_map(|&first| holders.iter().map(move |&second| [first, second]));
+        if let Some(pair) = pairs.find(differ) {
+            holders.sort_by_key(|it| !pair.contains(it));
         }
         holders.truncate(self.copies);
         holders

@@ -1,4 +1,4 @@
-//! Adding a server to a running cluster, removing one and changing the token, from the folder that `cluster setup` wrote.
+//! Adding a server to a running cluster and removing one, from the folder that `cluster setup` wrote.
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -13,12 +13,14 @@ use crate::api::{
     ShareMembers,
 };
 use crate::config::{Joining, MAX_NUMBER};
-use crate::credentials::{set_token_in, take_token_out_of};
+use crate::credentials::take_token_out_of;
 use crate::error::{At, Kind, Result};
+use crate::etcd::Etcd;
+use crate::ledger::keys;
 use crate::members::{Addresses, Change, Members, server_name};
 use crate::replica::majority;
 use crate::server_client::ServerClient;
-use crate::setup::{certify, cluster_file, new_token, server_file, servers_in, staged_toml};
+use crate::setup::{certify, cluster_file, server_file, servers_in, staged_toml};
 use crate::{ClusterFile, Remote, ServerFile, added, first_start, machine, revocation};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -63,7 +65,7 @@ pub fn add_server(dir: &Path, host: &str) -> Result<NewServer> {
         certificate: None,
         machine: None,
     };
-    let members = members.after(&change)?.expect("the index is new");
+    let (before, members) = (members.clone(), members.after(&change)?.expect("the index is new"));
 
     file.number = index + 1;
     // The operator may have named the machines only in the copies of the files that the servers have.
@@ -92,6 +94,9 @@ pub fn add_server(dir: &Path, host: &str) -> Result<NewServer> {
         return Err(Kind::Invalid.because(problem));
     }
     let file = file.without_token();
+    // A store that has heard this is not from before the notes below.
+    let certificate = HandCertificates(file.serial().map(|it| (index, it)).into_iter().collect());
+    ask_each(&remote, dir, &before, &certificate)?;
     staged_toml(&path, &file)?.commit_new().at(&path)?;
     known
         .iter()
@@ -104,8 +109,8 @@ pub fn add_server(dir: &Path, host: &str) -> Result<NewServer> {
 
 /// The `machine` of server `index`, given the names of the `others` and of their machines.
 ///
-/// A boot id and a name always count as two machines. So where the operator has given names, the new
-/// server's machine is unknown until it has one too. `--as-separate-machines` names each for its server.
+/// Where the operator has given names, boot ids may mislead. So the new server's machine is then unknown
+/// until it has a name too. `--as-separate-machines` names each for its server.
 fn machine_of_new_server(index: usize, others: &[(String, Option<String>)]) -> Option<String> {
     if others.iter().all(|(server, machine)| machine.as_ref() == Some(server)) {
         return Some(server_name(index));
@@ -155,35 +160,67 @@ pub fn remove_server(dir: &Path, name: &str) -> Result<bool> {
         let authority = file.joins.and_then(|it| it.authority).unwrap_or_default();
         cluster.authority = cluster.authority.map(|all| all + &authority);
     }
-    staged_toml(&cluster_file(dir), &cluster)?.commit().at(dir).map(|()| had_token)
-}
-
-/// Puts a new token in `cluster.toml`, and its hash in every server's file. Servers take it up when they start.
-pub fn change_token(dir: &Path) -> Result<()> {
-    ClusterFile::read(dir)?;
-    let (_lock, token) = (lock(dir)?, new_token());
-    let paths = Vec::from_iter(servers_in(dir)?.into_iter().map(|index| server_file(dir, index)));
-    let files = paths.iter().map(|path| ServerFile::read(path)).collect::<Result<Vec<_>>>()?;
-    for (path, mut file) in paths.iter().zip(files) {
-        file.cluster.token.clone_from(&token);
-        set_token_in(path, &file.without_token().cluster.token)?;
+    staged_toml(&cluster_file(dir), &cluster)?.commit().at(dir)?;
+    if let Ok(file) = ServerFile::read(&removed) {
+        check_shut_out_of_teams_etcd(&remote, dir, &file)?;
     }
-    set_token_in(&cluster_file(dir), &token)
+    Ok(had_token)
 }
 
-/// Waits until most servers have stored a list that has removed server `index`, and returns it.
+/// Fails if the client certificate in the `removed` server's file still opens a team's etcd. Only the team can change that.
+fn check_shut_out_of_teams_etcd(remote: &Remote, dir: &Path, removed: &ServerFile) -> Result<()> {
+    if removed.runs_etcd() || removed.etcd.client.is_none() {
+        return Ok(());
+    }
+    let opens = |file: &ServerFile, url: &String| {
+        let etcd =
+            file.http_for_etcd().map(|it| Etcd::new(it, vec![url.clone()], &file.etcd.prefix));
+        etcd.and_then(|etcd| remote.wait(etcd.get(keys::RENDEZVOUS.into()))).is_ok()
+    };
+    let staying =
+        servers_in(dir)?.into_iter().map(|index| ServerFile::read(&server_file(dir, index)));
+    let staying = staying.collect::<Result<Vec<_>>>()?;
+    for url in &removed.etcd.endpoints {
+        let has_other_key = |file: &&ServerFile| {
+            let [own, theirs] =
+                [*file, removed].map(|it| it.etcd.client.as_ref().map(|it| &it.certificate));
+            own != theirs
+        };
+        let problem = if opens(removed, url) {
+            "its file still opens your etcd"
+        } else if !staying.iter().filter(has_other_key).any(|file| opens(file, url)) {
+            "no other certificate in this folder shows that your etcd is up and refuses only that of its file"
+        } else {
+            continue;
+        };
+        return Err(Kind::Unavailable.because(format!(
+            "{} is off the list and its folder may go, but {problem}, at {url}. Put a new certificate and key under \
+             `[etcd.client]` in the other servers' files, here and on their machines, and restart those servers. \
+             Then revoke the earlier certificate in etcd, restart its members, and repeat this command",
+            server_name(removed.index())
+        )));
+    }
+    Ok(())
+}
+
+/// Waits until most servers have stored a list that has removed server `index`, and returns it. Every server that
+/// answers has then taken that list up, and has closed its etcd member's connections.
 fn wait_for_removal(
     remote: &Remote,
     dir: &Path,
     mut members: Members,
     index: usize,
 ) -> Result<Members> {
-    let (name, mut worked_at) = (server_name(index), Instant::now());
+    let (name, mut worked_at, mut removed_by) = (server_name(index), Instant::now(), None);
     loop {
         members = latest(remote, dir, members)?;
         if members.removed.contains(&index) {
             let answers = ask_each(remote, dir, &members, &GetPeerStatus {})?;
-            if PeerStatus::most_have_stored(&members, answers.iter()) {
+            let version = *removed_by.get_or_insert(members.version);
+            let has_taken_up = |it: &PeerStatus| it.members_version >= version || !it.is_caught_up;
+            if PeerStatus::most_have_stored(&members, answers.iter())
+                && answers.iter().all(has_taken_up)
+            {
                 return Ok(members);
             }
         } else if let Some(reason) = members.refusals.get(&index) {
@@ -223,7 +260,7 @@ fn ask_each<C: Call>(
 }
 
 /// Keeps other commands from rewriting the files in `dir`, until it is dropped.
-fn lock(dir: &Path) -> Result<File> {
+pub(crate) fn lock(dir: &Path) -> Result<File> {
     let path = dir.join(".lock");
     let file = File::options().create(true).append(true).open(&path).at(&path)?;
     file.lock().at(&path).map(|()| file)

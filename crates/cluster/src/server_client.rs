@@ -12,13 +12,13 @@ use reqwest::{Method, RequestBuilder, Response};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::api::{
-    AS_OF, Call, FILES, GetRevision, HEALTH, LONG_DEADLINE, MEASURING_HEADER, OWN_FILES, PROTOCOL,
-    PROTOCOL_HEADER,
+    AS_OF, Call, FILES, GetPeerStatus, GetRevision, HEALTH, LONG_DEADLINE, MEASURING_HEADER,
+    OWN_FILES, PROTOCOL, PROTOCOL_HEADER, PeerStatus,
 };
-use crate::config::http;
 use crate::error::{Error, Kind, Result};
 use crate::store::Store;
 use crate::transfer::{chunks_of, receive};
+use crate::vetting::http_for;
 use crate::{ClusterFile, Hash, RunResult};
 
 /// Longer than the time between a worker's heartbeats, which therefore spare it any probe.
@@ -45,7 +45,7 @@ impl PartialEq for ServerClient {
 impl ServerClient {
     /// One for each server, in order.
     pub fn to_each(cluster: &ClusterFile) -> Result<Vec<Self>> {
-        let http = http(cluster.authority.as_deref(), None)?;
+        let http = http_for(cluster)?;
         let server_client = |url: &String| Self {
             http: http.clone(),
             url: url.trim_end_matches('/').into(),
@@ -62,6 +62,11 @@ impl ServerClient {
 
     pub async fn call<C: Call>(&self, call: &C) -> Result<C::Reply> {
         self.with_health_checks(self.call_although_unhealthy(call)).await
+    }
+
+    /// For a call that only needs that server's store, and may take long.
+    pub async fn call_store<C: Call>(&self, call: &C) -> Result<C::Reply> {
+        self.while_its_store_works(self.call_although_unhealthy(call)).await
     }
 
     /// For a call that a server answers without a quorum too. Only its deadline ends the wait.
@@ -130,7 +135,7 @@ impl ServerClient {
 
     /// Puts that server's own copy of a file in this one's store.
     pub async fn copy_to(&self, store: &Store, hash: Hash) -> Result<()> {
-        self.with_health_checks(async {
+        self.while_its_store_works(async {
             store.admit(hash, self.open(OWN_FILES, hash).await?).await
         })
         .await
@@ -139,7 +144,7 @@ impl ServerClient {
     /// Reads that server's own copy of a file into memory.
     pub async fn read_own(&self, hash: Hash) -> Result<Vec<u8>> {
         let read = async { self.open(OWN_FILES, hash).await?.map_ok(Vec::from).try_concat().await };
-        let contents = self.with_health_checks(read).await?;
+        let contents = self.while_its_store_works(read).await?;
         let damaged = || format!("file {} arrived with another checksum", hash.short());
         (Hash::of(&contents) == hash)
             .then_some(contents)
@@ -173,6 +178,28 @@ impl ServerClient {
         tokio::select! {
             biased;
             answer = request => answer.inspect(|_| *self.last_answer() = Instant::now()),
+            error = fell_silent => error,
+        }
+    }
+
+    /// Does as [`Self::with_health_checks`] for a server that may have no quorum, or be of another build.
+    async fn while_its_store_works<T>(
+        &self,
+        request: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let fell_silent = async {
+            loop {
+                tokio::time::sleep(PROBE_AFTER).await;
+                let probe = self.post(&GetPeerStatus {}).timeout(PROBE_DEADLINE);
+                if let Some(trouble) = send(probe).await?.json::<PeerStatus>().await?.store_trouble
+                {
+                    return Err(Kind::Unavailable.because(trouble));
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            answer = request => answer,
             error = fell_silent => error,
         }
     }

@@ -56,8 +56,12 @@ struct Known {
 impl Cluster {
     /// A page says at once that the cluster is down, and does not wait for it.
     pub fn new(file: &ClusterFile) -> std::result::Result<Self, fabric_cluster::Error> {
-        let client = Client::new(file)?.with_retry_timeout(Duration::ZERO);
-        Ok(Self { client, known: Mutex::default() })
+        Ok(Self::through(&Client::new(file)?))
+    }
+
+    /// As [`Self::new`], for the cluster of this `client`.
+    pub fn through(client: &Client) -> Self {
+        Self { client: client.with_retry_timeout(Duration::ZERO), known: Mutex::default() }
     }
 
     fn call<C: Call>(&self, call: &C) -> Result<C::Reply> {

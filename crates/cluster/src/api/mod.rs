@@ -153,6 +153,8 @@ calls! {
     "peer/unsound" ListUnsound => std::collections::BTreeSet<crate::Hash>, Duration::from_secs(2);
     "peer/members" ShareMembers => crate::members::Members, Duration::from_secs(2);
     "servers/init" Init => (), SHORT_DEADLINE;
+    "servers/blank" IsBlank => bool, SHORT_DEADLINE;
+    "peer/token" ChangeToken => (), Duration::from_secs(10);
     "servers/change" ChangeMembers => crate::members::Members, SHORT_DEADLINE;
     "peer/certificates" HandCertificates => (), Duration::from_secs(5);
     "peer/status" GetPeerStatus => PeerStatus, Duration::from_secs(1);

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Blob, RequestId};
 use crate::Hash;
-use crate::certificates::Serial;
+use crate::certificates::{Endorsement, Serial};
 use crate::members::{Change, Members};
 
 /// Asks a server to hold an intact, fsynced copy of each of these files.
@@ -65,6 +65,19 @@ pub(crate) struct ShareMembers {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Init {}
 
+/// Asks whether nothing in a server's folder shows that the cluster has ever begun.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct IsBlank {}
+
+/// Has a server go on with another token.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ChangeToken {
+    /// As a server's file has it.
+    pub token: String,
+    /// By a server's key. Whoever has only the earlier token, or has seen a proof, must not shut the others out.
+    pub signature: Option<Endorsement>,
+}
+
 /// Adds a server, or begins to remove one. The answer is the list after that.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ChangeMembers(pub Change);
@@ -80,6 +93,9 @@ pub(crate) struct GetPeerStatus {}
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct PeerStatus {
     pub is_caught_up: bool,
+    /// It lacks files of its share, or has yet to compare them with the records.
+    #[serde(default)]
+    pub lacks_files: bool,
     /// The latest time of any record in its store.
     pub high_water_mark: i64,
     /// It has an earlier version's ledger that it could not read.
@@ -100,9 +116,17 @@ pub(crate) struct PeerStatus {
     /// The version of the list on its disk.
     #[serde(default)]
     pub stored_version: u32,
+    /// Its number, from 1.
+    #[serde(default)]
+    pub number: usize,
     /// Its folder.
     #[serde(default)]
     pub folder: Option<FolderId>,
+}
+
+/// What `status` says of the `server` with this name while it [lacks files](PeerStatus::lacks_files).
+pub(crate) fn warning_of_lack(server: &str) -> String {
+    format!("{server} is still comparing or copying files")
 }
 
 /// Tells a folder from every copy of it on the same machine, whatever their paths.

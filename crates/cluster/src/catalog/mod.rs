@@ -155,6 +155,11 @@ impl Catalog {
         self.subjects.live(subject)
     }
 
+    /// Those of every subject.
+    pub fn live_records(&self) -> impl Iterator<Item = &(Name, Arc<Record>)> {
+        self.subjects.from(Hash::MIN).flat_map(|subject| self.subjects.live(subject))
+    }
+
     pub fn run(&self, run: Hash) -> Option<&Entry> {
         self.runs.get(&run)
     }

@@ -6,6 +6,7 @@ mod remote;
 mod reporter;
 mod results;
 mod servers;
+mod status;
 mod submission;
 
 use std::collections::HashMap;
@@ -108,8 +109,8 @@ impl Client {
     }
 
     /// Does `steps` on one server after another, until one carries them through or refuses for good.
-    /// One server may be of another build while it is being upgraded, so only a majority's refusal
-    /// of this build is final.
+    /// One server may be of another build while it is being upgraded, or have come back with an earlier
+    /// token. So only a majority's refusal of this build or this token is final.
     pub(crate) async fn on_any_server<T, F: Future<Output = Result<T>>>(
         &self,
         steps: impl Fn(ServerClient) -> F,
@@ -120,7 +121,7 @@ impl Client {
             let (first, round) = (self.current.load(Relaxed), Instant::now());
             for index in (first..first + servers.len()).map(|index| index % servers.len()) {
                 match steps(servers[index].clone()).await {
-                    Err(error) if error.kind.is_transient() || error.kind == Kind::OtherBuild => {
+                    Err(error) if error.kind.is_transient() || is_of_the_caller(&error) => {
                         errors.push(error)
                     }
                     answer => {
@@ -131,7 +132,7 @@ impl Client {
                 let next = (index + 1) % servers.len();
                 _ = self.current.compare_exchange(index, next, Relaxed, Relaxed);
             }
-            let mut refusals = errors.iter().filter(|error| error.kind == Kind::OtherBuild);
+            let mut refusals = errors.iter().filter(|error| is_of_the_caller(error));
             if let Some(refusal) = refusals.nth(servers.len() / 2) {
                 return Err(refusal.clone());
             }
@@ -150,6 +151,11 @@ impl Client {
             _ = tokio::join!(sleep(least), timeout(unless_answered, self.answered.notified()));
         }
     }
+}
+
+/// Whether a server has refused the caller, and not its request.
+fn is_of_the_caller(error: &Error) -> bool {
+    matches!(error.kind, Kind::OtherBuild | Kind::Unauthorized)
 }
 
 fn combine_errors(errors: &[Error]) -> Error {

@@ -48,7 +48,8 @@ impl Client {
     /// Puts a run's folder at `dir`, durably and whole or not at all. Its summary says on how many machines
     /// the result has just been found intact. If `dir` exists, it must hold that very result already.
     ///
-    /// Tables that were not stored are made again on this machine, and checked against the digest.
+    /// Tables that were not stored are made again on this machine, and checked against the digest. If they cannot
+    /// be, `dir` gets all that is stored and the error is [`Kind::MissingFile`]. A later fetch can complete it.
     pub async fn fetch(&self, run: Hash, dir: &Path) -> Result<Run> {
         Ok(self.fetch_with(run, dir, self.cores).await?.run)
     }
@@ -57,18 +58,12 @@ impl Client {
         let record = self.call(&VerifyRun { run }).await?;
         record.warning().inspect(|warning| tracing::warn!("warning: {warning}"));
         let result = record.result.ok_or(Kind::Invalid.because("the run has no result"))?;
-        if dir.symlink_metadata().is_ok() {
+        let is_there = dir.symlink_metadata().is_ok();
+        let lacks_tables = |it: Run| result.is_metrics_only && it.verify().is_err();
+        if is_there && !open_if_same(dir, &result.measured.summary).is_some_and(lacks_tables) {
             let dir = dir.to_owned();
             let run = run_blocking(move || fetched_before(&dir, result.measured.summary)).await?;
             return Ok(Fetched { run, analysis: None });
-        }
-        let Summary { build, version, .. } = &result.measured.summary;
-        if let Some(build) = build.as_ref().filter(|&it| result.is_metrics_only && it != BUILD) {
-            return Err(Kind::OtherBuild.because(format!(
-                "run {} was stored without its tables, and only build {build} of version {version} \
-                 can make them again; `runs show` gives its figures",
-                run.short()
-            )));
         }
         let parent = fabric_durable::folder_of(dir);
         fabric_durable::create_dir_all(parent).at(parent)?;
@@ -84,21 +79,23 @@ impl Client {
         let stop = StopOnDrop::default();
         let should_stop = stop.0.clone();
         run_blocking(move || {
-            let mut run = Run::with_summary(&folder, summary)?;
+            let (mut run, mut unmade) = (Run::with_summary(&folder, summary)?, None);
             if result.is_metrics_only {
-                tracing::warn!(
-                    "making the tables of {} again here, since they were not stored",
-                    dir.display()
-                );
-                let control = RunControl { on_progress: &|_| {}, should_stop: &should_stop };
-                let remade = remake(&run, &staging.path().join("remade"), threads, &control);
-                let remade = remade.map_err(|error| Kind::Local.because(error))?;
-                run = Run::with_summary(&remade.dir, run.summary)?;
+                let remade = staging.path().join("remade");
+                match make_tables(&run, &remade, &dir, threads, &should_stop) {
+                    Ok(()) => run = Run::with_summary(&remade, run.summary)?,
+                    Err(error) if is_there || should_stop.load(Relaxed) => return Err(error),
+                    Err(error) => unmade = Some(error),
+                }
             }
             run.write_summary()?;
-            sync_files_in(&run.dir)
-                .and_then(|()| fabric_durable::rename(&run.dir, &dir))
-                .at(&dir)?;
+            sync_files_in(&run.dir).at(&dir)?;
+            if is_there {
+                complete(&dir, &run)?;
+            } else {
+                fabric_durable::rename(&run.dir, &dir).at(&dir)?;
+            }
+            unmade.map_or(Ok(()), Err)?;
             drop(staging);
             run.dir = dir;
             Ok(Fetched { run, analysis })
@@ -154,8 +151,8 @@ impl Client {
         self.fetch_each(runs).try_collect().await
     }
 
-    /// Does as [`Self::fetch_all`], but goes on past a run that is lost, is deleted or needs another
-    /// build. That run's error takes its place.
+    /// Does as [`Self::fetch_all`], but goes on past a run that is lost, is deleted or whose tables cannot be
+    /// made. That run's error takes its place.
     pub async fn fetch_available(&self, runs: &[(Hash, PathBuf)]) -> Result<Vec<Result<Run>>> {
         use Kind::{MissingFile, NotFound, OtherBuild};
         let fetches = self.fetch_each(runs).map(|fetched| match fetched {
@@ -294,6 +291,47 @@ fn fetched_before(dir: &Path, summary: Summary) -> Result<Run> {
         run.write_summary()?;
     }
     Ok(run)
+}
+
+/// Simulates the stored `run` again in the folder `remade`, for a fetch to `dir`.
+fn make_tables(
+    run: &Run,
+    remade: &Path,
+    dir: &Path,
+    threads: usize,
+    should_stop: &AtomicBool,
+) -> Result<()> {
+    let (Summary { build, version, scheme, seed, .. }, place) = (&run.summary, dir.display());
+    let made = match build.as_deref() {
+        Some(BUILD) => {
+            tracing::warn!("making the tables of {place} again here, since they were not stored");
+            let control = RunControl { on_progress: &|_| {}, should_stop };
+            remake(run, remade, threads, &control).map(drop).map_err(|error| error.to_string())
+        }
+        build => Err(format!(
+            "only build {} of version {version} can make them. Give that program `run {} --scheme {scheme} \
+             --seed {seed} --seeds 1`",
+            build.unwrap_or("(unknown)"),
+            dir.join(bundle::SCENARIO).display()
+        )),
+    };
+    made.map_err(|why| {
+        Kind::MissingFile
+            .because(format!("it was stored without its tables, and {place} has the rest: {why}"))
+    })
+}
+
+/// Gives a run that was fetched to `dir` without its tables those of the `remade` one, and last the summary with their hashes.
+fn complete(dir: &Path, remade: &Run) -> Result<()> {
+    for entry in fs::read_dir(&remade.dir).at(&remade.dir)? {
+        let name = entry.at(&remade.dir)?.file_name();
+        if Path::new(&name).extension().is_some_and(|it| it == "parquet") {
+            fabric_durable::rename(&remade.dir.join(&name), &dir.join(&name)).at(dir)?;
+        }
+    }
+    let mut run = remade.clone();
+    run.dir = dir.to_owned();
+    Ok(run.write_summary()?)
 }
 
 /// Makes the contents and the names of a folder's files durable.

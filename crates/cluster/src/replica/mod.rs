@@ -35,6 +35,9 @@ use crate::members::server_name;
 
 /// A server that has not answered for this long counts as away.
 const SILENCE: Duration = Duration::from_secs(5);
+/// A server that has not answered for this long may be dead, so the others make up its copies. It is longer
+/// than a restart takes.
+const LONG_SILENCE: Duration = Duration::from_secs(60);
 const NAMES_IN_A_PAGE: usize = 500;
 const MAX_OFFERS: usize = 64;
 const BOOTS_TOLD: usize = 4;
@@ -59,6 +62,8 @@ pub(crate) struct Replica {
     is_rescued: bool,
     /// The catalog has no unsettled record from this position on.
     shown_before: usize,
+    /// The length of the feed when it caught up.
+    caught_up_at: usize,
     obsolete: Vec<Name>,
     /// The peers' records that a deletion may take, each with the first round after it turned up.
     in_doubt: HashMap<Name, u64>,
@@ -157,6 +162,7 @@ impl Replica {
             lacks_second_machine: false,
             is_rescued: false,
             shown_before: 0,
+            caught_up_at: 0,
             obsolete: Vec::new(),
             in_doubt: HashMap::new(),
             contested: HashMap::new(),
@@ -312,7 +318,7 @@ impl Replica {
         }
     }
 
-    /// The records that the store may remove.
+    /// The records that the catalog has come to do without.
     pub fn take_obsolete(&mut self) -> Vec<Name> {
         std::mem::take(&mut self.obsolete)
     }
@@ -444,6 +450,11 @@ impl Replica {
         Reading { is_query: true, ..self.begin_reading() }
     }
 
+    /// Whether it has caught up, and the catalog has all that the store had by then.
+    pub fn has_settled_all(&self) -> bool {
+        self.own.is_caught_up && self.unsettled.range(..self.caught_up_at).next().is_none()
+    }
+
     pub fn lacks_second_machine(&self) -> bool {
         self.lacks_second_machine
     }
@@ -522,6 +533,18 @@ impl Replica {
     /// The other servers that answer, have caught up and are of this build.
     pub fn partners(&self, now: Duration) -> impl Iterator<Item = usize> {
         self.answering(now).filter(|(_, standing)| self.is_partner(standing)).map(|(peer, _)| peer)
+    }
+
+    /// The other servers that answer and have caught up, of any build. Files are copied among these.
+    pub fn stores_in_touch(&self, now: Duration) -> impl Iterator<Item = usize> {
+        self.answering(now).filter(|(_, standing)| standing.is_caught_up).map(|(peer, _)| peer)
+    }
+
+    /// The other servers that have been silent for so long that their copies must be made up.
+    pub fn long_absent(&self, now: Duration) -> BTreeSet<usize> {
+        let heard_at = |peer: usize| self.peers[peer].standing.as_ref().map(|it| it.1);
+        let silence = |peer| now.saturating_sub(heard_at(peer).unwrap_or_default());
+        self.others().filter(|&peer| silence(peer) >= LONG_SILENCE).collect()
     }
 
     /// The other servers of this build that answer, whether or not they have caught up.
@@ -607,6 +630,7 @@ impl Replica {
         let has_survivor = copied.values().any(|it| it.disk == Disk::LastSurvivor);
         self.own.is_caught_up = standing::obstacle(copied, &self.own).is_none();
         self.own.is_blank &= !self.own.is_caught_up;
+        self.caught_up_at = self.feed.len();
         self.is_rescued = has_survivor && self.own.is_caught_up;
     }
 

@@ -159,7 +159,7 @@ impl Server {
         placement: &Placement,
     ) -> Result<Copies> {
         let (mut copies, own, up) =
-            (Copies::none_of(&all.files), self.file.index(), self.servers_up());
+            (Copies::none_of(&all.files), self.file.index(), self.stores_up());
         let is_own =
             |&file: &Hash| placement.holders_among(file, |it| up.contains(&it)).contains(&own);
         let share = part_of(all, all.files.iter().copied().filter(is_own).collect());
@@ -186,7 +186,7 @@ impl Server {
         mut copies: Copies,
         wait_for_more: Duration,
     ) -> Copies {
-        let (mut willing, mut asked) = (self.servers_up(), BTreeSet::new());
+        let (mut willing, mut asked) = (self.stores_up(), BTreeSet::new());
         let mut answers = FuturesUnordered::new();
         loop {
             let mut shares = BTreeMap::<usize, BTreeSet<Hash>>::new();
@@ -202,7 +202,7 @@ impl Server {
                 let (client, request) = (self.client_of(server), part_of(all, files));
                 // These are tasks, so that a slow server still gets its copy.
                 answers.push(tokio::spawn(async move {
-                    let answer = async { client?.call(&*request).await }.await;
+                    let answer = async { client?.call_store(&*request).await }.await;
                     (server, request, answer)
                 }));
             }
@@ -222,7 +222,7 @@ impl Server {
 
     /// Asks each server that is up which of these files its disk has now, sound or not.
     pub(super) async fn find_copies(&self, files: &BTreeSet<Hash>) -> Copies {
-        let (mut copies, mut servers) = (Copies::none_of(files), self.servers_up());
+        let (mut copies, mut servers) = (Copies::none_of(files), self.stores_up());
         let machines = self.replica().standing().memory.machines.clone();
         for files in Vec::from_iter(files.iter().copied()).chunks(MAX_RUNS) {
             let answers = self.ask_each(servers, &FindFiles { files: files.to_vec() }).await;

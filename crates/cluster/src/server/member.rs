@@ -164,15 +164,19 @@ impl Server {
         Ok(())
     }
 
-    /// The version of the list that this server has taken up, and whose servers its member trusts.
+    /// The version of the list that this server has taken up, and whose servers alone its member lets in. etcd reads
+    /// the authorities when it starts, and the revoked certificates only for a new connection.
     pub(super) fn members_version(&self) -> u32 {
         let (list, started_with) = (self.list(), lock(&self.member).started_with.clone());
-        let earlier = started_with.filter(|it| it.members.authorities != list.members.authorities);
+        let earlier = started_with.filter(|it| {
+            it.members.authorities != list.members.authorities
+                || it.members.removed != list.members.removed
+        });
         earlier.unwrap_or(list).members.version
     }
 
-    /// Has etcd follow the `list`. The members start again to trust a new server, one at a time so that
-    /// etcd keeps its quorum.
+    /// Has etcd follow the `list`. The members start again to trust a new server or to shut a removed one out,
+    /// one at a time so that etcd keeps its quorum.
     async fn follow_list(
         &self,
         list: &Members,

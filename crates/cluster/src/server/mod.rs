@@ -27,6 +27,7 @@ mod paces;
 mod queries;
 mod queue;
 mod rendezvous;
+mod replaced;
 mod replication;
 mod reruns;
 mod routes;
@@ -36,6 +37,7 @@ mod shares;
 #[cfg(test)]
 mod simulation;
 mod sizes;
+mod stand_ins;
 mod status;
 mod store_health;
 mod sweeps;
@@ -66,7 +68,7 @@ pub use crate::replica::Disk;
 use crate::replica::Standing;
 use crate::server_client::ServerClient;
 use crate::store::Store;
-use crate::{Hash, ServerFile};
+use crate::{Client, Hash, ServerFile};
 pub(crate) use etcd_process::etcd_version;
 use membership::Membership;
 use mirror::Mirror;
@@ -92,6 +94,7 @@ pub(crate) struct Server {
     /// The results in that ledger, if it has been read since this server started.
     earlier_results: Mutex<BTreeMap<Hash, Fingerprint>>,
     replication: Replication,
+    replaced: Mutex<replaced::Replaced>,
     member: Mutex<member::Member>,
     /// The ledger of the etcd that this server is part of, if it is part of one.
     ledger: watch::Sender<Option<Arc<Ledger>>>,
@@ -126,8 +129,9 @@ pub struct Options<'a> {
     pub dir: &'a Path,
     /// What is known of the disk that holds them.
     pub disk: Disk,
-    /// More routes, such as web pages. They need the token, as the API does.
-    pub pages: Router,
+    /// Makes more routes, such as web pages, from a client that calls as this server does. They need the token,
+    /// as the API does.
+    pub pages: &'a dyn Fn(Client) -> Router,
 }
 
 /// Serves until SIGTERM or SIGINT.
@@ -144,6 +148,9 @@ pub fn serve(options: Options<'_>) -> Result<()> {
     // A new server counts towards majorities from the moment that it joins, so it first makes sure that
     // it can run. Nor may its etcd member start while another server has this one's address.
     let Options { file, path, disk, pages, .. } = options;
+    let file = membership::with_latest_token(file, &dir);
+    let client = Client::new(&file.as_caller())?;
+    let pages = pages(client.clone());
     let runtime =
         start_runtime(tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS))?;
     let listener = bind(&runtime, listening_address(&file.own_addresses().api))?;
@@ -169,7 +176,8 @@ pub fn serve(options: Options<'_>) -> Result<()> {
         }
     };
     let keeper = server.clone();
-    let keep_the_list = runtime.spawn(async move { keeper.keep_the_list().await });
+    let keep_the_list = runtime
+        .spawn(async move { tokio::join!(keeper.keep_the_list(), keeper.keep_proof_of(&client)) });
     let waiter = server.clone();
     let not_believed = runtime.spawn(async move { waiter.end_if_not_believed().await });
     let served = runtime.block_on(async {
@@ -226,11 +234,12 @@ impl Server {
     ) -> Result<Self> {
         let membership = Membership::open(&file, path, members.clone(), dir)?;
         *file.authorities() = members.authorities.clone();
-        let awaited = membership.awaited(&file.added_after(&members));
         let machine = file.own_machine();
         let keep_free_bytes = file.keep_free_mb.map(|it| it.saturating_mul(1 << 20));
         let (pending_dir, version) = (dir.join("pending"), Version::read(dir)?);
         let store = Store::open(dir.join("store"), pending_dir.clone(), keep_free_bytes)?;
+        let awaited =
+            membership.awaited(&file.added_after(&members), &replication::read_memory(&store));
         file.http_for_etcd()?;
         Ok(Self {
             replication: Replication::open(
@@ -242,6 +251,7 @@ impl Server {
                 &machine,
                 disk,
             )?,
+            replaced: Mutex::default(),
             membership,
             machine,
             dir: dir.to_owned(),
@@ -308,6 +318,15 @@ impl Server {
         up
     }
 
+    /// This server and those whose files it can reach, in order. They may be of any build, since no
+    /// upgrade may keep a file from being copied.
+    fn stores_up(&self) -> Vec<usize> {
+        let own = [self.file.index()];
+        let mut up = Vec::from_iter(self.replica().stores_in_touch(self.uptime()).chain(own));
+        up.sort_unstable();
+        up
+    }
+
     fn uptime(&self) -> Duration {
         self.started.elapsed()
     }
@@ -318,12 +337,14 @@ impl Server {
 
     fn peer_status(&self) -> PeerStatus {
         let Standing { is_caught_up, high_water_mark, .. } = *self.replica().standing();
+        let lacks_files = self.lacks_files();
         let has_unread_ledger = lock(&self.version).is_some_and(|it| it.has_unread_ledger);
         let members_version = self.members_version();
         let store_trouble = self.check_store().err().map(|error| error.message);
         let member = lock(&self.member);
         PeerStatus {
             is_caught_up,
+            lacks_files,
             high_water_mark,
             has_unread_ledger,
             store_trouble,
@@ -331,6 +352,7 @@ impl Server {
             etcd_version: member.version,
             member: member.state,
             members_version,
+            number: self.file.number,
             folder: self.folder,
             stored_version: self.membership.stored_version(),
         }

@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::limits::check_limit;
-use super::{Server, lock};
+use super::{Server, lock, replaced};
 use crate::Hash;
 use crate::api::{
     Blob, Call, CollectGarbage, CopyLocation, FindFiles, MAX_RUNS, RequestId, StoreCopies,
@@ -95,7 +95,7 @@ impl Server {
         if run_blocking(move || Ok(store.is_intact(file))).await? {
             return Ok(false);
         }
-        let others = [source].into_iter().chain(ranked_for(file, self.servers_up()));
+        let others = [source].into_iter().chain(ranked_for(file, self.stores_up()));
         let others = others.filter(|&index| index != self.file.index());
         let others = Vec::from_iter(others.filter_map(|index| self.client_of(index).ok()));
         let mut last_error = Kind::MissingFile
@@ -137,18 +137,20 @@ impl Server {
     ) -> Result<()> {
         self.read().await?;
         let mut pins = self.pins.clone().lock_owned().await;
-        let (store, mut unused) = (self.store.clone(), BTreeSet::new());
+        let (store, mut unused, mut releases) = (self.store.clone(), BTreeSet::new(), Vec::new());
         {
             let catalog = &self.replica().catalog;
             let is_known = |(subject, id)| catalog.knows(subject, id);
             pins.retain(|pin| !is_known(pin.record) && pin.since.elapsed() < KEEP_UNUSED_FOR);
             if !files.is_empty() {
                 unused = &(&files & &catalog.released_files()) - &catalog.files_in_use();
+                releases = replaced::releases_of(catalog, &unused);
             }
         }
         let has_unread_ledger = super::lock(&self.version).is_some_and(|it| it.has_unread_ledger);
         // No file is pinned until this has ended, even if the caller hangs up.
         run_blocking(move || {
+            unused = &unused - &replaced::files_to_keep(&store, releases);
             unused.retain(|file| pins.iter().all(|pin| !pin.files.contains(file)));
             // Runs share their inputs, and only that ledger says which of them its results need.
             unused.retain(|&file| !has_unread_ledger || is_tar(&store.path(file)));

@@ -42,6 +42,8 @@ pub(super) struct Replication {
     /// Held for writing while the store is read afresh, and for reading while it is changed.
     disk: Arc<RwLock<()>>,
     writes: Arc<Batcher<Write, ()>>,
+    /// Held while the [`Memory`] is written.
+    memory_turn: Arc<tokio::sync::Mutex<()>>,
     /// The records that could not be read at that time.
     unreadable: Mutex<BTreeSet<Name>>,
     /// The store is known to lack a record that the replica says it has.
@@ -91,8 +93,7 @@ impl Replication {
         machine: &str,
         disk: Disk,
     ) -> Result<Self> {
-        let memory = std::fs::read(store.dir.join(MEMORY)).unwrap_or_default();
-        let memory = serde_json::from_slice(&memory).unwrap_or_default();
+        let memory = read_memory(store);
         // A last survivor first makes sure that it is the last.
         let disk = if disk == Disk::Trusted { disk } else { Disk::Unverified };
         let Contents { records, unreadable } = store.records.read_all()?;
@@ -105,6 +106,7 @@ impl Replication {
             replica: Arc::new(Mutex::new(replica)),
             changed: watch::Sender::new(()),
             disk: Arc::default(),
+            memory_turn: Arc::default(),
             writes: Batcher::new(|| Duration::ZERO, |writes| writes.len()),
             unreadable: Mutex::new(unreadable),
             is_in_doubt: AtomicBool::new(false),
@@ -425,7 +427,7 @@ impl Server {
             }
             self.remove_obsolete_records().await;
             let memory = self.replica().standing().memory.clone();
-            if kept.as_ref() != Some(&memory) && self.keep_memory(&memory).await.is_ok() {
+            if kept.as_ref() != Some(&memory) && self.keep_memory().await.is_ok() {
                 kept = Some(memory);
             }
             let why = self.replica().check(self.uptime()).err();
@@ -450,18 +452,29 @@ impl Server {
 
     async fn remove_obsolete_records(&self) {
         let (_disk, records) = (self.replication.disk.read().await, self.store.records.clone());
-        let obsolete = self.replica().take_obsolete();
+        let obsolete = self.take_expired_records().await;
         if !obsolete.is_empty() {
             let remove = move || obsolete.into_iter().for_each(|name| records.remove(name));
             _ = tokio::task::spawn_blocking(remove).await;
         }
     }
 
-    async fn keep_memory(&self, memory: &Memory) -> Result<()> {
-        let json = serde_json::to_vec(memory).expect("it is plain data");
+    /// Stores what this server knows of the others.
+    pub(super) async fn keep_memory(&self) -> Result<()> {
+        let turn = self.replication.memory_turn.clone().lock_owned().await;
+        let json = serde_json::to_vec(&self.replica().standing().memory).expect("it is plain data");
         let path = self.store.dir.join(MEMORY);
-        run_blocking(move || fabric_durable::write(&path, &json).at(&path)).await
+        run_blocking(move || {
+            let _turn = turn;
+            fabric_durable::write(&path, &json).at(&path)
+        })
+        .await
     }
+}
+
+pub(super) fn read_memory(store: &Store) -> Memory {
+    let json = std::fs::read(store.dir.join(MEMORY)).unwrap_or_default();
+    serde_json::from_slice(&json).unwrap_or_default()
 }
 
 /// Writes each record once, although several peers may have sent it.

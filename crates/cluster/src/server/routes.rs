@@ -17,7 +17,7 @@ use super::limits::{check_build, check_measuring, check_protocol};
 use super::upgrade::GetStoreVersion;
 use crate::Hash;
 use crate::api::{
-    AS_OF, Call, Deliver, FILES, GetPeerStatus, GetRevision, HEALTH, ListUnsound,
+    AS_OF, Call, Deliver, FILES, GetPeerStatus, GetRevision, HEALTH, IsBlank, ListUnsound,
     MAX_REQUEST_BYTES, MEASURING_HEADER, OWN_FILES, PROTOCOL_HEADER,
 };
 use crate::catalog::AsOf;
@@ -84,8 +84,11 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         .answer(Server::object_to_list)
         .answer(Server::share_members)
         .answer(Server::init)
+        .answer(|server, _: IsBlank| async move { Ok(server.replica().standing().is_blank) })
         .answer(Server::take_over_certificates)
-        .answer(Server::get_hand_over_key)
+        .answer(Server::take_proof)
+        .answer(Server::change_token)
+        .answer(Server::list_revoked)
         .answer(|server, _: ListUnsound| async move { Ok(server.unsound().clone()) })
         .answer(Server::find_earlier_results)
         .answer(|server, _: GetStoreVersion| async move { Ok(*super::lock(&server.version)) })

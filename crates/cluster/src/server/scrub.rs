@@ -35,12 +35,15 @@ pub(super) struct Lacking {
     /// `None` until a comparison with the catalog that began after the server's last absence.
     pub count: Option<u64>,
     absences: u64,
+    /// The same count, from the last comparison that a server without a quorum could make too.
+    without_quorum: Option<u64>,
 }
 
 impl Lacking {
     /// Notes that the server has been away, so that results may have been saved without it.
     pub fn forget(&mut self) {
-        *self = Self { count: None, absences: self.absences + 1 };
+        self.count = None;
+        self.absences += 1;
     }
 }
 
@@ -50,8 +53,65 @@ impl Server {
         let has_been_away = || self.lacking().count.is_none();
         tokio::join!(
             self.run_periodically(|| self.compare_with_catalog(), has_been_away),
-            self.run_periodically(|| self.verify_checksums(), || false)
+            self.run_periodically(|| self.verify_checksums(), || false),
+            self.repair_without_quorum()
         );
+    }
+
+    /// Whether this server lacks files of its share, or cannot tell yet.
+    pub(super) fn lacks_files(&self) -> bool {
+        let (is_healthy, lacking) = (self.check_health().is_ok(), self.lacking());
+        (if is_healthy { lacking.count } else { lacking.without_quorum }) != Some(0)
+    }
+
+    /// Gets the files of its share while it has no quorum, as when most servers are of another build. Its
+    /// catalog may then be behind, so it removes nothing.
+    async fn repair_without_quorum(&self) {
+        loop {
+            sleep(POLL_INTERVAL).await;
+            if self.check_health().is_ok() || !self.replica().has_settled_all() {
+                self.lacking().without_quorum = None;
+                continue;
+            }
+            let in_use = self.replica().catalog.files_in_use();
+            let due = Instant::now() + MIN_PASS_INTERVAL.max(PAUSE_PER_FILE * in_use.len() as u32);
+            let (store, placement, own) = (self.store.clone(), self.placement(), self.file.index());
+            let compare = run_blocking(move || {
+                let absent = &in_use - &BTreeSet::from_iter(store.list());
+                Ok(absent.into_iter().partition(|&it| placement.holders_of(it).contains(&own)))
+            });
+            let Ok((missing, others)): Result<(BTreeSet<_>, _)> = compare.await else { continue };
+            let stand_ins = self.stand_in_share(others).await;
+            self.lacking().without_quorum = Some((missing.len() + stand_ins.len()) as u64);
+            self.get_copies(missing, stand_ins, |it| &mut it.without_quorum).await;
+            while Instant::now() < due && self.check_health().is_err() {
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Copies the `missing` files of this server's share and then the `stand_ins`, and takes each off a `count`.
+    /// Returns those of its share that it could not get.
+    async fn get_copies(
+        &self,
+        missing: BTreeSet<Hash>,
+        stand_ins: BTreeSet<Hash>,
+        count: fn(&mut Lacking) -> &mut Option<u64>,
+    ) -> BTreeSet<Hash> {
+        let note_copy =
+            || count(&mut self.lacking()).iter_mut().for_each(|it| *it = it.saturating_sub(1));
+        let repairs = stream::iter(missing).map(|file| async move {
+            self.repair(file).await.then(note_copy).is_none().then_some(file)
+        });
+        let failures = repairs.buffer_unordered(COPIES_AT_ONCE).filter_map(std::future::ready);
+        let failures = failures.collect().await;
+        let stand_in = |file| async move {
+            if !self.store.is_nearly_full() && self.repair(file).await {
+                note_copy();
+            }
+        };
+        stream::iter(stand_ins).for_each_concurrent(COPIES_AT_ONCE, stand_in).await;
+        failures
     }
 
     pub(super) fn lacking(&self) -> MutexGuard<'_, Lacking> {
@@ -96,29 +156,25 @@ impl Server {
         self.unsound().retain(|&file| {
             in_use.contains(&file) && (is_own(file) || self.store.path(file).exists())
         });
-        let (mut missing, surplus, unused) = run_blocking(move || {
+        let (mut missing, elsewhere, surplus, unused) = run_blocking(move || {
             store.make_folders()?;
             let here = BTreeSet::from_iter(store.list());
             let (share, others): (BTreeSet<_>, _) = in_use.iter().partition(|&&file| is_own(file));
             let (mut unused, mut surplus) = (&here - &in_use, &here & &others);
             unused.retain(|&file| store.age(file).is_some_and(|age| age > KEEP_UNUSED_FOR));
             surplus.retain(|&file| store.age(file).is_some_and(|age| age > KEEP_SURPLUS_FOR));
-            Ok((&share - &here, surplus, unused))
+            Ok((&share - &here, &others - &here, surplus, unused))
         })
         .await?;
         missing.extend(self.unsound().iter());
+        let stand_ins = self.stand_in_share(elsewhere).await;
         self.unnamed.store(unused.difference(&deleted).count() as u64, Relaxed);
         {
             let mut lacking = self.lacking();
-            lacking.count = (lacking.absences == absences).then_some(missing.len() as u64);
+            let count = (missing.len() + stand_ins.len()) as u64;
+            lacking.count = (lacking.absences == absences).then_some(count);
         }
-        let repairs = stream::iter(missing).map(|file| async move {
-            let is_made = self.repair(file).await;
-            self.lacking().count.iter_mut().for_each(|lacking| *lacking -= u64::from(is_made));
-            (!is_made).then_some(file)
-        });
-        let failures = repairs.buffer_unordered(COPIES_AT_ONCE).filter_map(std::future::ready);
-        let failures: BTreeSet<_> = failures.collect().await;
+        let failures = self.get_copies(missing, stand_ins, |it| &mut it.count).await;
         self.unobtainable.store(failures.len() as u64, Relaxed);
         self.clone().collect_garbage(CollectGarbage { files: &unused & &deleted }).await?;
         _ = timeout(MAX_TIME_TO_HAND_OVER, self.have_others_hold(&failures)).await;
@@ -134,7 +190,7 @@ impl Server {
     /// Has other servers hold the `files` of this one's share that it cannot take, as when it is full.
     async fn have_others_hold(&self, files: &BTreeSet<Hash>) {
         let (found, placement) = (self.find_copies(files).await, self.placement());
-        let (mut takers, servers) = (self.servers_up(), self.mirror().servers.clone());
+        let (mut takers, servers) = (self.stores_up(), self.mirror().servers.clone());
         takers
             .retain(|it| *it != self.file.index() && servers.get(it).is_some_and(|it| !it.is_full));
         for &file in files.iter().filter(|&&file| found.of(file).next().is_some()) {

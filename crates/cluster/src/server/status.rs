@@ -9,8 +9,8 @@ use tokio::time::timeout;
 
 use super::Server;
 use crate::Hash;
-use crate::api::{ClusterStatus, GetPeerStatus, GetStatus, ServerStatus};
-use crate::error::Result;
+use crate::api::{ClusterStatus, GetPeerStatus, GetStatus, ServerStatus, warning_of_lack};
+use crate::error::{Kind, Result};
 use crate::members::server_name;
 use crate::run::warning_of_return;
 use crate::server_client::ServerClient;
@@ -27,18 +27,32 @@ impl Server {
         let ask = |(index, client): (usize, ServerClient)| async move {
             let both = async { tokio::join!(client.probe(), client.call(&GetPeerStatus {})) };
             let (health, peer) = timeout(TIME_TO_ANSWER, both).await.ok()?;
-            Some((index, (health.is_ok(), peer.ok()?)))
+            Some((index, peer.map(|peer| (health.is_ok(), peer))))
         };
         let list = self.list();
         let answers = join_all(list.clients.clone().into_iter().map(ask)).await;
-        let answers = BTreeMap::from_iter(answers.into_iter().flatten());
+        let (answers, refusals): (Vec<_>, _) =
+            answers.into_iter().flatten().partition(|it| it.1.is_ok());
+        let answers =
+            BTreeMap::from_iter(answers.into_iter().filter_map(|it| Some((it.0, it.1.ok()?))));
+        let has_other_token = |index| {
+            let mut refusals =
+                refusals.iter().filter(|it| it.0 == index).filter_map(|it| it.1.as_ref().err());
+            refusals.any(|error| error.kind == Kind::Unauthorized)
+        };
         let mut servers = self.mirror().servers.clone();
         // The mirror may still have what a server said before it was restarted.
         servers.retain(|index, said| {
             matches!(answers.get(index), Some((true, now)) if now.etcd_pid == said.etcd_pid)
         });
 
-        let trouble_of = |index| answers.get(&index)?.1.store_trouble.clone();
+        let trouble_of = |index| match has_other_token(index) {
+            true => Some(format!(
+                "{} has another token; copy its file to it again, and restart it",
+                server_name(index)
+            )),
+            false => answers.get(&index)?.1.store_trouble.clone(),
+        };
         let mut warnings = [self.warnings(&servers, trouble_of), self.warnings_of_doubt()].concat();
         warnings.extend(self.warnings_of_returns());
         let working = answers.values().filter(|it| it.0).filter_map(|it| it.1.etcd_version).min();
@@ -49,6 +63,9 @@ impl Server {
                     server_name(index),
                     own.0, own.1, others.0, others.1
                 ));
+            }
+            if peer.lacks_files && !servers.contains_key(&index) {
+                warnings.push(warning_of_lack(&server_name(index)));
             }
             if *is_healthy && peer.has_unread_ledger {
                 warnings.push(format!(
@@ -61,8 +78,7 @@ impl Server {
         let mirror = self.mirror();
         // It concerns an operator, and not those who wait for a sweep.
         let behind = servers.values().filter(|it| it.lacking != Some(it.unobtainable));
-        warnings
-            .extend(behind.map(|it| format!("{} is still comparing or copying files", it.name)));
+        warnings.extend(behind.map(|it| warning_of_lack(&it.name)));
         warnings.extend(list.members.leaving.map(|index| {
             format!("{} is being removed, and the others are taking its files", server_name(index))
         }));
@@ -149,7 +165,10 @@ impl Server {
             if server.unobtainable > 0 {
                 warnings.push(format!("{name} lacks files that it cannot get; see its log"));
             }
-            if server.machine == crate::machine::UNKNOWN {
+            let is_named = |it: &ServerStatus| crate::machine::is_name(&it.machine);
+            if server.machine == crate::machine::UNKNOWN
+                || !is_named(server) && up.values().any(is_named)
+            {
                 warnings.push(format!(
                     "{name} cannot tell which machine it is on, so it does not count as a second \
                      one; set `machine` in every server's file"

@@ -181,10 +181,8 @@ impl Store {
         files_in(&self.dir).collect()
     }
 
-    /// A file from before the clock was put back seems to be from the future, by about as much.
     pub fn age(&self, hash: Hash) -> Option<Duration> {
-        let written = fs::metadata(self.path(hash)).ok()?.modified().ok()?;
-        Some(written.elapsed().unwrap_or_else(|ahead| ahead.duration()))
+        age_of(&self.path(hash))
     }
 
     fn incoming(&self) -> PathBuf {
@@ -209,6 +207,12 @@ pub(crate) fn files_in(dir: &Path) -> impl Iterator<Item = Hash> {
 
 fn subdirectories(dir: &Path) -> impl Iterator<Item = PathBuf> {
     (0..=u8::MAX).map(|byte| dir.join(format!("{byte:02x}")))
+}
+
+/// A file from before the clock was put back seems to be from the future, by about as much.
+fn age_of(path: &Path) -> Option<Duration> {
+    let written = fs::metadata(path).ok()?.modified().ok()?;
+    Some(written.elapsed().unwrap_or_else(|ahead| ahead.duration()))
 }
 
 fn sync(path: &Path) -> Result<()> {

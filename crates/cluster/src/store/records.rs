@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fabric_durable::{AtomicFile, STAGING_PREFIX};
 
@@ -67,6 +68,11 @@ impl Records {
             self.write_contents(records).at(&self.0)?;
         }
         fabric_durable::sync(&self.0).at(&self.0)
+    }
+
+    /// How long ago this store got a record.
+    pub fn age(&self, name: Name) -> Option<Duration> {
+        super::age_of(&self.path(name))
     }
 
     pub fn remove(&self, name: Name) {

@@ -206,7 +206,7 @@ pub fn cluster(command: Command) -> Outcome {
             log_with_times();
             let file = ServerFile::read(&args.file)?;
             server::serve(server::Options {
-                pages: fabric_web::routes(fabric_web::Cluster::new(&file.as_caller())?),
+                pages: &|client| fabric_web::routes(fabric_web::Cluster::through(&client)),
                 file,
                 path: &args.file,
                 dir: &args.dir,

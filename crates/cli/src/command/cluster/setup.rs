@@ -114,10 +114,16 @@ pub fn remove_server(dir: &Path, name: &str) -> Outcome {
 }
 
 pub fn change_token(dir: &Path) -> Outcome {
-    fabric_cluster::resize::change_token(dir)?;
+    let absent = fabric_cluster::token::change(dir)?;
+    if !absent.is_empty() {
+        eprint_line(format_args!(
+            "warning: {} did not answer. Copy the new files to them before they start again",
+            absent.join(" and ")
+        ));
+    }
     print_line(format_args!(
-        "The files in {} have a new token. Copy each to its machine, restart every server and \
-         worker, and give users the new cluster.toml.",
+        "The files in {} have a new token, and no running server takes the earlier one. Give users and \
+         workers the new cluster.toml, and copy the servers' files again to any that cannot write its own.",
         dir.display()
     ))
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use fabric_cluster::api::{ClusterStatus, GetStatus};
+use fabric_cluster::api::ClusterStatus;
 use fabric_cluster::local::Folder;
 use fabric_cluster::slurm::Task;
 use fabric_measure::phrases::counted;
@@ -29,7 +29,10 @@ pub struct Args {
 
 pub fn status(args: &Args) -> Outcome {
     let status = match (&args.dir, args.cluster.path()) {
-        (None, Ok(_)) => args.cluster.open()?.call(&GetStatus {})?,
+        (None, Ok(_)) => {
+            let remote = args.cluster.open()?;
+            remote.wait(remote.client.status())?
+        }
         (dir, _) => Folder::new(dir.as_deref().unwrap_or(USUAL_DIR.as_ref()))?.status()?,
     };
     if args.json { print_json(&status) } else { print_line(text(&status)) }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::ServerList;
-use crate::api::{Call, ShareMembers};
-use crate::error::Result;
+use crate::api::Call;
+use crate::error::{Kind, Result};
 use crate::members::{Members, server_name};
 use crate::server::Server;
 
@@ -27,10 +27,11 @@ impl Server {
         AnnounceList(next): AnnounceList,
     ) -> Result<Option<String>> {
         self.check_proposal(&next)?;
-        let (now, list) = (self.list(), ServerList::new(&self.file, next.clone())?);
-        let share = ShareMembers { known: Some(now.members.clone()) };
+        let list = ServerList::new(&self.file, next.clone())?;
+        // Its address is not on the list yet, so it is shown nothing that opens the cluster.
         if let Some(newcomer) = next.newcomer.and_then(|index| list.clients.get(&index))
-            && let Err(error) = self.with_key(newcomer).call_although_unhealthy(&share).await
+            && let Err(error) = newcomer.showing("".into()).probe().await
+            && error.kind != Kind::Unauthorized
         {
             let name = server_name(self.file.index());
             return Ok(Some(format!("{name} cannot call the new server ({error})")));

@@ -117,7 +117,7 @@ impl Server {
             return has_nothing.then_some(()).ok_or(Kind::Unavailable.because(problem));
         };
         self.hand_certificates_to(list).await?;
-        let token = self.file.bearer(Some(key));
+        let token = list.file.bearer(Some(key));
         let cluster = Client::new(&ClusterFile { token, ..self.file.cluster.with(&list.members) })?;
         let hand_over = |server: ServerClient| async move {
             self.hand_store_to(&server).await?;
@@ -312,6 +312,8 @@ impl Server {
     ) -> Result<()> {
         check_limit("certificates", certificates.len(), MAX_RUNS)?;
         self.replica().note_handed_certificates(&certificates);
+        // A server whose disk is full still refuses them for as long as it runs.
+        _ = self.keep_memory().await;
         Ok(())
     }
 

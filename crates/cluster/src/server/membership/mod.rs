@@ -32,13 +32,13 @@ use crate::config::AddedServer;
 use crate::error::{Kind, Result};
 use crate::members::{Members, removal_of};
 use crate::process::run_blocking;
-use crate::replica::majority;
+use crate::replica::{Memory, majority};
 use crate::server_client::ServerClient;
-use crate::{ClusterFile, ServerFile, endorsement};
+use crate::{Client, ClusterFile, ServerFile, endorsement};
 pub(super) use departure::{MergeRecords, OfferFiles, OfferRecords};
 use keys::Keys;
 pub(super) use rivals::GetUpheldList;
-pub(super) use start::{is_blank, starting_members};
+pub(super) use start::{is_blank, starting_members, with_latest_token};
 use stored::Stored;
 
 const SHARE_EVERY: Duration = Duration::from_millis(500);
@@ -72,6 +72,8 @@ pub(super) struct Membership {
     first_file: ServerFile,
     /// Where its settings are.
     own_file: PathBuf,
+    /// Whether it can write notes there.
+    can_note: bool,
     keys: Keys,
 }
 
@@ -88,6 +90,7 @@ impl ServerList {
 impl Membership {
     pub fn open(file: &ServerFile, own_file: &Path, members: Members, dir: &Path) -> Result<Self> {
         let stored = Stored::read(file, dir);
+        stored.close_key();
         Ok(Self {
             checked_against: members.indices().into(),
             list: watch::Sender::new(ServerList::new(file, members)?),
@@ -100,16 +103,27 @@ impl Membership {
             has_seen_first_change: AtomicBool::new(false),
             rival: None.into(),
             own_file: own_file.to_owned(),
+            can_note: crate::rewrite::can_rewrite(own_file),
         })
     }
 
     /// Which of the added servers that are `silent`, and that the list lacks, must answer before its
-    /// own servers may go on alone. One that is not known to have joined may never be started, so it
-    /// is awaited only if the folder was empty, or if the list's own servers could be no majority by now.
-    pub fn awaited(&self, silent: &[AddedServer]) -> Vec<usize> {
+    /// own servers may go on alone.
+    ///
+    /// One that has not joined may never be started. So it is left out if that is sure: this server would have noted
+    /// its joining in its file, and the store's `memory` is not older than that file. Even then it is awaited if
+    /// the list's own servers could be no majority by now.
+    pub fn awaited(&self, silent: &[AddedServer], memory: &Memory) -> Vec<usize> {
         let count = BTreeSet::from_iter(silent.iter().map(|it| it.number)).len();
-        let needs_all = self.began_empty || count >= self.list.borrow().clients.len();
-        silent.iter().filter(|it| needs_all || it.has_joined).map(|it| it.number - 1).collect()
+        let needs_all =
+            self.began_empty || !self.can_note || count >= self.list.borrow().clients.len();
+        // `add-server` tells the stores of each new certificate.
+        let has_heard_of = |server: &AddedServer| {
+            let mut told = memory.handed_certificates.iter();
+            self.first_file.serial().is_none() || told.any(|&(index, _)| index + 1 == server.number)
+        };
+        let is_awaited = |it: &&AddedServer| needs_all || it.has_joined || !has_heard_of(it);
+        silent.iter().filter(is_awaited).map(|it| it.number - 1).collect()
     }
 
     /// Whether a server that hears of a later list may have begun with old disks, or as a new cluster.
@@ -251,8 +265,9 @@ impl Server {
 
     fn go_on_with(&self, members: Members) -> Result<()> {
         self.check_members(&members)?;
-        let list = ServerList::new(&self.file, members)?;
+        // Whoever changes the list or the token holds the replica meanwhile.
         let mut replica = self.replica();
+        let list = ServerList::new(&self.list().file, members)?;
         if list.members > self.list().members {
             let Members { version, servers, newcomer, .. } = &list.members;
             tracing::info!("version {version} of the list has {} servers", servers.len());
@@ -299,7 +314,8 @@ impl Server {
             return;
         }
         let ask = |server: AddedServer| async move {
-            let (servers, token) = (vec![server.url], self.file.bearer(self.hand_over_key()));
+            let (servers, token) =
+                (vec![server.url], self.list().file.bearer(self.hand_over_key()));
             let cluster = ClusterFile { servers, token, authority: server.authority };
             self.share_with(ServerClient::to_each(&cluster)?.remove(0))
                 .await
@@ -309,8 +325,9 @@ impl Server {
         let answers = join_all(Vec::from_iter(unknown().map(ask))).await;
         let silent =
             unknown().filter(|it| !answers.iter().flatten().any(|&heard| heard == it.number));
-        let awaited = self.membership.awaited(&Vec::from_iter(silent));
-        self.replica().await_only(awaited);
+        let (silent, mut replica) = (Vec::from_iter(silent), self.replica());
+        let awaited = self.membership.awaited(&silent, &replica.standing().memory);
+        replica.await_only(awaited);
     }
 
     /// The first list is stored only once the cluster has begun, since it then shows that it has.
@@ -319,6 +336,18 @@ impl Server {
         let has_begun = list.members.version > 0 || self.replica().standing().is_caught_up;
         if has_begun && list.members.has(&self.file) {
             _ = self.change_stored(move |stored| stored.keep_list(&list.members)).await;
+        }
+    }
+
+    /// Has the client of this server's `pages` show a proof of the latest token.
+    pub(super) async fn keep_proof_of(&self, pages: &Client) {
+        let (mut lists, mut token) = (self.lists(), String::new());
+        loop {
+            let list = lists.borrow_and_update().clone();
+            if std::mem::replace(&mut token, list.file.cluster.token.clone()) != token {
+                _ = pages.move_to(&self.file.with_token(&token).as_caller());
+            }
+            _ = lists.changed().await;
         }
     }
 

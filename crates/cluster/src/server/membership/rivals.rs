@@ -85,7 +85,9 @@ impl Server {
     }
 
     pub(super) async fn statuses_of(&self, members: &Members) -> Vec<PeerStatus> {
-        let Ok(list) = ServerList::new(&self.file, members.clone()) else { return Vec::new() };
+        let Ok(list) = ServerList::new(&self.list().file, members.clone()) else {
+            return Vec::new();
+        };
         let clients = Vec::from_iter(list.clients.values().map(|it| self.with_key(it)));
         let calls = clients.iter().map(|it| it.call_although_unhealthy(&GetPeerStatus {}));
         join_all(Vec::from_iter(calls)).await.into_iter().flatten().collect()

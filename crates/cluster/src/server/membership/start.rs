@@ -11,7 +11,7 @@ use axum::{Json, Router};
 use tokio::sync::watch;
 
 use super::stored::{LIST, Stored};
-use crate::api::{Call, ChangeMembers, Init, ShareMembers};
+use crate::api::{Call, ChangeMembers, Init, IsBlank, ShareMembers};
 use crate::credentials::HandOverKey;
 use crate::error::{Kind, Result};
 use crate::members::{Change, Members};
@@ -38,6 +38,18 @@ impl Server {
         }
         Ok(())
     }
+}
+
+/// Returns `file` with the token that the server in `dir` last worked with, if its own was changed before that.
+pub(in crate::server) fn with_latest_token(file: ServerFile, dir: &Path) -> ServerFile {
+    let later = Stored::read(&file, dir).with_later_token(&file);
+    later
+        .inspect(|_| {
+            tracing::warn!(
+                "its file has a token that was changed, so it goes on with the later one"
+            )
+        })
+        .unwrap_or(file)
 }
 
 /// The list with which the server in `dir` starts, whose `file` is at `path`. One that is being added asks the cluster for it,
@@ -110,6 +122,7 @@ async fn wait_to_be_told(file: &ServerFile, listener: &TcpListener) -> Option<Me
     };
     let refuse = async || Kind::Unavailable.because("it is joining the cluster");
     let routes = Router::new().route(ShareMembers::PATH, post(note)).fallback(refuse);
+    let routes = routes.route(IsBlank::PATH, post(async || Json(true)));
     let listener = listener.try_clone().ok()?;
     let (proofs, known) = (CheckedProofs::default(), file.clone());
     let identify = move |bearer: &[u8]| {

@@ -1,6 +1,8 @@
 //! What a server's disk has of the list of servers, and of the choice of the next.
 
 use std::collections::BTreeSet;
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use fabric_records::{add_checksum, has_valid_checksum};
@@ -8,16 +10,17 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::has_same_keys;
-use crate::ServerFile;
 use crate::credentials::HandOverKey;
 use crate::error::{At, Result};
 use crate::members::{DEFAULT_COPIES, Members};
 use crate::votes::Votes;
+use crate::{Hash, ServerFile};
 
 pub(super) const LIST: &str = "store/members.json";
 const VOTES: &str = "store/votes.json";
 const GONE_ON: &str = "store/gone-on.json";
 const KEY: &str = "store/hand-over-key.json";
+const TOKENS: &str = "store/tokens.json";
 
 /// What is kept of `--trust-this-disk` or `--last-survivor` until the absent servers have been heard.
 #[derive(Default, Serialize, Deserialize)]
@@ -31,6 +34,15 @@ struct StoredKey {
     key: HandOverKey,
 }
 
+/// The tokens that a server has worked with. Its file may come back from before a change.
+#[derive(Clone, Serialize, Deserialize)]
+struct Tokens {
+    /// The latest, as a server's file has it.
+    latest: String,
+    /// The hashes of the earlier ones.
+    retired: BTreeSet<Hash>,
+}
+
 /// Every method may wait for the disk.
 pub(super) struct Stored {
     dir: PathBuf,
@@ -39,6 +51,7 @@ pub(super) struct Stored {
     pub gone_on: GoneOn,
     /// It may be that of an earlier token.
     pub key: Option<HandOverKey>,
+    tokens: Option<Tokens>,
 }
 
 impl Stored {
@@ -52,7 +65,33 @@ impl Stored {
         let votes = read(&dir.join(VOTES)).filter(is_current).unwrap_or_default();
         let gone_on = members.as_ref().and_then(|_| read(&dir.join(GONE_ON))).unwrap_or_default();
         let key = read(&dir.join(KEY)).map(|StoredKey { key }| key);
-        Self { dir: dir.to_owned(), members, votes, gone_on, key }
+        let tokens = read(&dir.join(TOKENS));
+        Self { dir: dir.to_owned(), members, votes, gone_on, key, tokens }
+    }
+
+    /// Returns `file` with the latest token, if the one that it has was changed since.
+    pub fn with_later_token(&self, file: &ServerFile) -> Option<ServerFile> {
+        let Tokens { latest, retired } = self.tokens.as_ref()?;
+        retired.contains(&file.token_hash().into()).then(|| file.with_token(latest))
+    }
+
+    /// Notes the token of `file` as the latest, unless it has been changed since.
+    pub fn keep_token(&mut self, file: &ServerFile) -> Result<()> {
+        let latest = file.clone().without_token().cluster.token;
+        let mut tokens = Tokens { latest, retired: BTreeSet::new() };
+        if let Some(Tokens { latest, retired }) = &self.tokens {
+            if *latest == tokens.latest || retired.contains(&file.token_hash().into()) {
+                return Ok(());
+            }
+            tokens.retired = retired | &[file.with_token(latest).token_hash().into()].into();
+        }
+        // It holds in memory even if the disk refuses it.
+        write(&self.dir.join(TOKENS), self.tokens.insert(tokens))
+    }
+
+    /// Has a key that an earlier release has stored be readable only by its owner.
+    pub fn close_key(&self) {
+        _ = std::fs::set_permissions(self.dir.join(KEY), Permissions::from_mode(0o600));
     }
 
     /// The list with which the `founders` begin. If their files have new keys and the default number of
@@ -113,5 +152,5 @@ fn read<T: DeserializeOwned>(path: &Path) -> Option<T> {
 
 fn write(path: &Path, value: &impl Serialize) -> Result<()> {
     let json = serde_json::to_vec(value).expect("it is plain data");
-    fabric_durable::write(path, &add_checksum(&json)).at(path)
+    fabric_durable::write_private(path, &add_checksum(&json)).at(path)
 }

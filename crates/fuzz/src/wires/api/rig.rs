@@ -87,6 +87,7 @@ impl TestServer {
         let pages = fabric_web::routes(fabric_web::Cluster::new(&file.cluster).unwrap())
             .nest("/folder", folder);
         thread::spawn(move || {
+            let pages = &|_| pages.clone();
             serve(Options { file, path: &path, dir: &store, disk: Disk::Trusted, pages }).unwrap()
         });
 
