@@ -570,3 +570,19 @@ def test_so_far_shows_a_run_only_while_it_is_alive(tmp_path: Path) -> None:
     assert runs[0].loads[0].acked_bytes > 0
     assert "is under way" in str(runs[0])
     assert fb.so_far(tmp_path) == []
+
+
+def test_no_mark_is_sure_in_a_sweep_of_an_earlier_releases_estimates(tmp_path: Path) -> None:
+    archive = EXAMPLES.parent / "crates/cli/tests/cli/cluster/earlier/265ee6e6.tar.gz"
+    subprocess.run(["tar", "--no-same-owner", "-xzf", archive, "swept"], cwd=tmp_path, check=True)
+    stored = pd.read_parquet(tmp_path / "swept/sweep.parquet")
+    assert list(stored["requirements"]) == ["pass", "pass"]
+
+    sweep = fb.open(tmp_path / "swept")
+    assert isinstance(sweep, fb.SweepResults)
+    assert list(sweep.metrics["requirements"]) == ["unsure", "unsure"]
+    assert list(sweep.metrics["read_p99_high"]) == [math.inf, math.inf]
+    assert list(sweep.metrics["read_p99"]) == list(stored["read_p99"])
+    assert [it["verdict"]["standings"][0]["grade"] for it in sweep.verdicts] == ["unsure", "unsure"]
+    assert "unsure" in str(sweep)
+    assert "pass" not in str(sweep)

@@ -83,6 +83,9 @@ fn question(
 /// Reads the `advice.json` that a search left in `dir`, and makes its `report.html` again.
 pub fn rewrite_advice_report(dir: &Path) -> Result<advice::Advice> {
     let advice = read_advice(dir)?;
+    if StudyKind::Search(SearchKind::Advise).has_earlier_estimates(dir) {
+        return Err(Error::InvalidInput(fabric_study::earlier_estimates::notice()));
+    }
     reports::in_folder(dir).write(&[(reports::PAGE, fabric_report::advice_html(&advice))])?;
     Ok(advice)
 }

@@ -26,6 +26,7 @@ pub struct Outputs {
     owner: &'static str,
     inputs: Vec<PathBuf>,
     recognise: fn(&str) -> bool,
+    build: Option<&'static str>,
 }
 
 /// Why an output was not written or removed.
@@ -44,7 +45,7 @@ type Result<T, E = OutputError> = std::result::Result<T, E>;
 impl Outputs {
     /// The outputs of `owner` in `dir`, which need not exist yet.
     pub fn new(dir: &Path, owner: &'static str) -> Self {
-        Self { dir: dir.to_owned(), owner, inputs: Vec::new(), recognise: |_| false }
+        Self { dir: dir.to_owned(), owner, inputs: Vec::new(), recognise: |_| false, build: None }
     }
 
     /// The outputs of `owner` in the folder of `file`, and the name that `file` has there.
@@ -68,6 +69,18 @@ impl Outputs {
     #[must_use]
     pub fn recognising(self, recognise: fn(&str) -> bool) -> Self {
         Self { recognise, ..self }
+    }
+
+    /// Notes that this `build` of the program writes the files. Another build may give other results, so what one
+    /// of those wrote is moved to a name such as `report.kept-1.html`, and never replaced or removed.
+    #[must_use]
+    pub fn by_build(self, build: &'static str) -> Self {
+        Self { build: Some(build), ..self }
+    }
+
+    /// Whether the file `name` is there, and is not known to be from the build of [`Self::by_build`].
+    pub fn is_of_other_build(&self, name: &Path) -> bool {
+        self.present(name).is_ok_and(|it| self.is_foreign(name, it, &Receipts::read(&self.dir)))
     }
 
     /// Refuses unless each of these files could be written now, whatever its contents.
@@ -207,18 +220,23 @@ impl Outputs {
 
     fn add_receipts(&self, receipts: &Receipts, files: &[(&Path, Hash)]) -> Result<()> {
         let path = self.dir.join(receipts::FILE);
-        receipts.add(self.dir(), self.owner, files).map_err(failed(&path))
+        receipts.add(self.dir(), self.owner, self.build, files).map_err(failed(&path))
     }
 
-    /// Moves the file `name`, whose hash is `present`, aside if it was only recognised. That must come
-    /// before the name's first receipt, or a crash would leave a file that seems to have been edited.
+    /// Moves the file `name`, whose hash is `present`, aside if it was only recognised or is another build's.
+    /// That must come before the name's first receipt, or a crash would leave a file that seems to have been edited.
     fn keep_unless_known(
         &self,
         name: &Path,
         present: Option<Hash>,
         receipts: &Receipts,
     ) -> Result<()> {
-        if receipts.has(name) { Ok(()) } else { self.move_aside(name, present) }
+        let is_known = receipts.has(name) && !self.is_foreign(name, present, receipts);
+        if is_known { Ok(()) } else { self.move_aside(name, present) }
+    }
+
+    fn is_foreign(&self, name: &Path, present: Option<Hash>, receipts: &Receipts) -> bool {
+        self.build.zip(present).is_some_and(|(build, hash)| !receipts.is_by(build, name, hash))
     }
 
     fn move_aside(&self, name: &Path, present: Option<Hash>) -> Result<()> {

@@ -5,10 +5,12 @@
 //! ever appended, so commands that share a folder need no lock. In a folder that several users share,
 //! one who may not write that file keeps receipts in the next, whose name ends in a number.
 //!
+//! A second receipt, with a fourth field, may say which build wrote the file. Earlier versions pass over that line.
+//!
 //! In the place of an owner, a receipt of an earlier version may have `@` and the time at which the file
 //! was asked for, in nanoseconds since 1970.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -32,44 +34,61 @@ pub fn is_receipts(name: &OsStr) -> bool {
 }
 
 /// The hashes and the owners of all that has had each name.
-pub(crate) struct Receipts(HashMap<String, Vec<(Hash, String)>>);
+#[derive(Default)]
+pub(crate) struct Receipts {
+    owners: HashMap<String, Vec<(Hash, String)>>,
+    /// The names and the hashes that each build has written.
+    builds: HashSet<(String, Hash, String)>,
+}
 
 impl Receipts {
     /// Reads the receipts in `dir`. One that cannot be read only makes a command refuse to replace
     /// its file, so it is passed over.
     pub fn read(dir: &Path) -> Self {
-        let mut receipts = Self(HashMap::new());
+        let mut receipts = Self::default();
         contents(dir).flatten().for_each(|bytes| receipts.parse(&bytes));
         receipts
     }
 
     fn parse(&mut self, bytes: &[u8]) {
         for line in String::from_utf8_lossy(bytes).lines() {
-            if let [hash, owner, name] = Vec::from_iter(line.split('\t'))[..]
-                && let Ok(hash) = Hash::from_hex(hash)
-            {
-                self.0.entry(name.to_owned()).or_default().push((hash, owner.to_owned()));
+            let fields = Vec::from_iter(line.split('\t'));
+            match (Hash::from_hex(fields[0]), &fields[1..]) {
+                (Ok(hash), &[owner, name]) => {
+                    self.owners.entry(name.to_owned()).or_default().push((hash, owner.to_owned()));
+                }
+                (Ok(hash), &[_, name, build]) => _ = self.builds.insert((name.into(), hash, build.into())),
+                _ => {}
             }
         }
     }
 
     /// Whether anything has been written under this name.
     pub fn has(&self, name: &Path) -> bool {
-        self.0.contains_key(&escaped(name))
+        self.owners.contains_key(&escaped(name))
     }
 
     /// Those who wrote these contents under this name.
     pub fn owners(&self, name: &Path, contents: Hash) -> Vec<&str> {
-        let all = self.0.get(&escaped(name)).into_iter().flatten();
+        let all = self.owners.get(&escaped(name)).into_iter().flatten();
         all.filter(|(hash, _)| *hash == contents).map(|(_, owner)| owner.as_str()).collect()
     }
 
+    /// Whether this `build` wrote these contents under this name.
+    pub fn is_by(&self, build: &str, name: &Path, contents: Hash) -> bool {
+        self.builds.contains(&(escaped(name), contents, build.to_owned()))
+    }
+
     /// Durably appends to the receipts in `dir` those for `files` that these lack.
-    pub fn add(&self, dir: &Path, owner: &str, files: &[(&Path, Hash)]) -> io::Result<()> {
+    pub fn add(&self, dir: &Path, owner: &str, build: Option<&str>, files: &[(&Path, Hash)]) -> io::Result<()> {
         let new = files.iter().filter(|&&(name, hash)| !self.owners(name, hash).contains(&owner));
         // A full disk may have cut the last line short, so each receipt begins a line itself.
-        let lines: String =
-            new.map(|(name, hash)| format!("\n{hash}\t{owner}\t{}", escaped(name))).collect();
+        let line = |(name, hash): &(&Path, Hash)| format!("\n{hash}\t{owner}\t{}", escaped(name));
+        let mut lines: String = new.map(line).collect();
+        if let Some(build) = build {
+            let new = files.iter().filter(|&&(name, hash)| !self.is_by(build, name, hash));
+            lines.extend(new.map(|file| format!("{}\t{build}", line(file))));
+        }
         if lines.is_empty() {
             return Ok(());
         }
@@ -106,7 +125,7 @@ pub struct WriteTimes {
 impl WriteTimes {
     /// Reads those that were recorded in `dir`. A read that fails is an error, unless it is not permitted.
     pub fn read(dir: &Path) -> io::Result<Self> {
-        let (mut receipts, mut has_private) = (Receipts(HashMap::new()), false);
+        let (mut receipts, mut has_private) = (Receipts::default(), false);
         for read in contents(dir) {
             match read {
                 Err(error) if error.kind() == ErrorKind::PermissionDenied => has_private = true,

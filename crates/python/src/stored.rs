@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use fabric_bench::search::read_advice;
 use fabric_bench::{Result, SweepHandle};
 use fabric_study::SearchKind;
+use fabric_study::earlier_estimates;
 use fabric_study::stored::{StudyKind, read_page};
 use pyo3::prelude::*;
 
@@ -35,8 +36,11 @@ impl Study {
             (StudyKind::Sweep, _, Ok(Some(status))) => (status.summary.clone(), status.cluster()),
             _ => (None, None),
         };
-        let page = read_page(dir);
-        let why_no_page = page.as_ref().err().map(ToString::to_string);
+        let (text, page) = match kind.has_earlier_estimates(dir) {
+            true => (Some(kind.text_of_earlier_estimates(dir)), Err(earlier_estimates::notice())),
+            false => (text, read_page(dir).map_err(|error| error.to_string())),
+        };
+        let why_no_page = page.as_ref().err().cloned();
         Ok(Self { main_file: kind.main_file(), files, page: page.ok(), why_no_page, text, cluster })
     }
 }

@@ -61,7 +61,9 @@ impl LayerStack {
         if let Some(source) = source {
             let mut file = TomlNode::parse(&source)?;
             layers.legacy_ecn = LegacyThresholds::take_from(&mut file)?;
-            layers.implied_profile = earlier_versions::add_implied_keys(&mut file)?;
+            if !request.is_carried_over {
+                layers.implied_profile = earlier_versions::add_implied_keys(&mut file)?;
+            }
             layers.recorded_scale = crate::scale_down::recorded_scale(source.text());
             if earlier_versions::is_stored(&file) {
                 aliases::resolve_stored(&mut file)?;

@@ -10,7 +10,7 @@ use fabric_engine::{
 };
 use fabric_explain::{Diagnoses, Inquiry, Reruns, inquire};
 use fabric_measure::{
-    Metrics, Provenances, Requirement, Setup, has_records, lossless_queues_at_limit,
+    Metrics, Provenances, Requirement, Setup, estimates, has_records, lossless_queues_at_limit,
     note_queues_at_limit, settings_of, stated_requirements, unless_read_failed,
 };
 use fabric_model::hardware::Hardware;
@@ -44,7 +44,10 @@ pub struct PreparedRun<'a> {
 
 /// The summary and metrics of a run that has ended. Unlike its tables, they are small enough to keep
 /// for every run of a sweep.
+///
+/// When it is read, the estimates of another build lose their bounds, as they do when their folders are measured.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct MeasuredRun {
     /// Its status and totals.
     pub summary: Summary,
@@ -89,6 +92,22 @@ pub struct MeasuredRun {
     /// The [`MEASURING`] that took its figures. Earlier versions recorded none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub measuring: Option<String>,
+}
+
+impl Serialize for MeasuredRun {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for MeasuredRun {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut run = Self::deserialize(deserializer)?;
+        if !estimates::is_current(run.summary.build.as_deref()) {
+            run.sources.values_mut().for_each(estimates::withdraw);
+        }
+        Ok(run)
+    }
 }
 
 impl<'a> PreparedRun<'a> {
@@ -144,6 +163,19 @@ impl<'a> PreparedRun<'a> {
     /// Sets when the run was asked for, and whether by `--seeds auto`. A run that is resumed keeps its first such time.
     pub(crate) fn asked_for(self, asked_unix_micros: Option<u64>, auto_seeds: bool) -> Self {
         Self { asked_unix_micros, auto_seeds, ..self }
+    }
+
+    /// Makes the folder `dir` of a run that was cut short before it began, and was asked for as the one with the
+    /// `earlier` summary was.
+    pub fn leave_to_resume(self, dir: &Path, earlier: &Summary) -> Result<(), Error> {
+        let summary = Summary {
+            build: Some(BUILD.to_owned()),
+            asked_unix_micros: earlier.asked_unix_micros,
+            auto_seeds: earlier.auto_seeds,
+            ..fabric_engine::initial_summary(&self.experiment, self.scenario.name(), self.label)
+        };
+        let job = JobFactory::default().job(self.scenario, self.label, self.seed);
+        Recovery::default().open(dir, &job, summary).map(drop)
     }
 
     /// Simulates the run into `dir`, which must not exist yet unless its [`Recovery`] says so.

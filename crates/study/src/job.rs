@@ -137,6 +137,22 @@ impl Job {
         })
     }
 
+    /// Resolves the scenarios of `jobs` that another build was asked for, and that have the same files, as this build
+    /// would for the same command. One that this build refuses stays as it is, so that its run says why.
+    pub fn carry_over(jobs: &mut [Self]) {
+        let files = jobs.iter().take(1).flat_map(|job| &job.files);
+        let loader = Loader::sealed(files.map(|(name, file)| (name.into(), file.contents.clone())));
+        for job in jobs {
+            let (text, schemes) = (Some(job.scenario.text().into()), vec![job.label.clone()]);
+            if let Ok(scenario) = loader.load(&Request { text, schemes, is_carried_over: true, ..Request::default() }) {
+                let resolved = scenario.resolved(&job.label, job.seed);
+                if resolved.files.iter().all(|(name, _)| job.files.contains_key(name)) {
+                    job.scenario = resolved.toml.into();
+                }
+            }
+        }
+    }
+
     /// Reads and checks the scenario, without opening any file on this machine.
     pub fn load(&self) -> Result<Scenario, Error> {
         let path = PathBuf::from("scenario.toml");

@@ -21,6 +21,7 @@ mod certain_miss;
 pub mod changes;
 mod cores;
 mod designs;
+pub mod earlier_estimates;
 mod error;
 mod execute;
 mod files;

@@ -100,7 +100,7 @@ pub fn ensure_resumable(dir: &Path, job: &Job) -> Result<Run, Error> {
     if !run.summary.can_resume() && run.summary.build.as_deref() != Some(BUILD) {
         return Err(Error::Refused(format!(
             "{} was made by another build, which may give other results; give another --out, or \
-             move that run away to have it done again",
+             give only the folder of an unfinished comparison to have it all done again",
             dir.display()
         )));
     }

@@ -1,5 +1,5 @@
 //! The pages, tables and verdicts in an output folder. They can all be made again from runs, so
-//! any command may replace those of another. Only a comparison of designs has its folder to itself.
+//! any command may replace those of another, unless another build wrote them. Only a comparison of designs has its folder to itself.
 //!
 //! A command may be killed at any moment, and an earlier command's reports would then be taken for
 //! those of its runs. So it removes the reports that it is to replace before its first run.
@@ -15,7 +15,7 @@ use fabric_verdict::Scope;
 use serde::Deserialize;
 
 use crate::error::At;
-use crate::{Error, Key, files};
+use crate::{BUILD, Error, Key, files};
 
 /// The page of a comparison, a sweep or a search.
 pub const PAGE: &str = "report.html";
@@ -127,7 +127,7 @@ pub fn runs_in_table(dir: &Path) -> Option<Vec<TabledRun>> {
 
 /// The reports in `dir`.
 pub fn in_folder(dir: &Path) -> Outputs {
-    Outputs::new(dir, "report").recognising(|start| {
+    Outputs::new(dir, "report").by_build(BUILD).recognising(|start| {
         let is_page =
             start.starts_with("<!DOCTYPE html>") && start.contains(" · fabric-bench</title>");
         is_page || (start.starts_with("{\n  \"sentences\": [") && start.contains("\"standings\":"))

@@ -57,7 +57,7 @@ impl SearchKind {
             Self::Tune => "tune",
             Self::Buffer => "buffer",
         };
-        Outputs::new(dir, owner)
+        Outputs::new(dir, owner).by_build(crate::BUILD)
     }
 
     /// The files of the answer. The first is the one that says that there is an answer.

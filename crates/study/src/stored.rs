@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use fabric_records::read_plain;
 use serde::{Deserialize, Serialize};
 
+use crate::earlier_estimates::without_sure_marks;
 use crate::error::At;
 use crate::reports::{self, DESIGNS, PAGE, TABLE_AS_PARQUET, VERDICTS_OF_SWEEP};
 use crate::sweep::SweepFolder;
@@ -63,13 +64,17 @@ impl StudyKind {
     }
 
     /// Reads the files in `dir` that have figures, by name. It refuses one that has changed since it was written.
+    /// The marks of [another build's estimates](Self::has_earlier_estimates) are unsure.
     pub fn read_figures(self, dir: &Path) -> Result<BTreeMap<&'static str, Vec<u8>>, Error> {
         let others = [TABLE_AS_PARQUET, VERDICTS_OF_SWEEP].into_iter();
         let others = others.filter(|&name| name != self.main_file() && dir.join(name).exists());
-        others
-            .chain([self.main_file()])
-            .map(|name| Ok((name, read_unchanged(dir, name)?)))
-            .collect()
+        let is_earlier = self.has_earlier_estimates(dir);
+        let read = |name| match read_unchanged(dir, name)? {
+            contents if is_earlier => without_sure_marks(name, &contents)
+                .map_err(|why| Error::Refused(format!("cannot read {}: {why}", dir.join(name).display()))),
+            contents => Ok(contents),
+        };
+        others.chain([self.main_file()]).map(|name| Ok((name, read(name)?))).collect()
     }
 
     /// Keeps the `text` that was printed about the results in `dir`, and the file of their `cluster`.

@@ -1,6 +1,7 @@
 //! A comparison in three steps: a [`ComparisonPlan`] is simulated, and what was [`Simulated`] is
 //! judged, which gives [`Results`].
 
+mod carry_over;
 mod outdated;
 mod plan;
 mod results;

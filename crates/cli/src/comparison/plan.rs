@@ -13,6 +13,7 @@ use fabric_study::{
 };
 use fabric_verdict::AutoSeeds;
 
+use super::carry_over::{carry_over, is_set_aside};
 use super::find_runs;
 use super::outdated::Withdrawn;
 use super::search::{ensure_not_of_sweep, runs_in};
@@ -115,14 +116,22 @@ impl ComparisonPlan {
 
     /// Plans to finish the runs in or below `dir` that were cut short, each with the scenario and
     /// seed that its own folder holds. The seeds and the folder of the `options` are not used.
+    ///
+    /// If another build has left a comparison unfinished, all its runs are planned again. This moves the earlier ones to
+    /// a folder such as `build-1a2b3c4d` in it, which [`Self::warnings`] names.
     pub fn resume(dir: impl AsRef<Path>, options: &Options) -> Result<Self> {
         let options = options.clone().resume(true);
         options.check()?;
-        let found = find_runs(&dir)?;
+        let mut found = find_runs(&dir)?;
         ensure_not_of_sweep(dir.as_ref(), &found)?;
         for run in &found {
             RunWriter::ensure_idle(&run.dir).map_err(Error::invalid_input)?;
         }
+        let warnings = carry_over(dir.as_ref(), &found)?;
+        if !warnings.is_empty() {
+            found = find_runs(&dir)?;
+        }
+        found.retain(|run| !is_set_aside(run, dir.as_ref()));
         let (cut_short, ended): (Vec<_>, Vec<_>) =
             found.into_iter().partition(|run| run.summary.can_resume());
         let runs: Vec<_> = cut_short.into_iter().map(plan_again).collect::<Result<_>>()?;
@@ -135,7 +144,7 @@ impl ComparisonPlan {
             latest_asked: None,
             out,
             options,
-            warnings: Vec::new(),
+            warnings,
         })
     }
 

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::thread::{self, sleep};
 use std::time::Duration;
 
+use fabric_study::stored::StudyKind;
 use fabric_study::sweep::SweepFolder;
 use fabric_study::{Batch, Key, Plan, SearchKind};
 use serde::{Deserialize, Serialize};
@@ -79,6 +80,16 @@ impl SweepHandle {
 
     /// What the sweep last published, if anything. It fails in the folder of a search.
     pub fn status(&self) -> Result<Option<SweepStatus>> {
+        let mut status = self.published()?;
+        if let Some(summary) = status.as_mut().and_then(|it| it.summary.as_mut())
+            && StudyKind::Sweep.has_earlier_estimates(self.dir())
+        {
+            *summary = StudyKind::Sweep.text_of_earlier_estimates(self.dir());
+        }
+        Ok(status)
+    }
+
+    fn published(&self) -> Result<Option<SweepStatus>> {
         self.0.state().map_err(|error| match SearchKind::latest_in(self.dir()) {
             Some(_) => Error::InvalidInput(format!(
                 "the latest command in {0} is a search, not a sweep; follow it with `serve {0}`",

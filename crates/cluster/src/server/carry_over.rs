@@ -1,22 +1,27 @@
 //! Moves the sweeps that another build has left unfinished to this one.
 //!
 //! A run's key has its build in it, and builds may give other results. So such a sweep is submitted
-//! again whole, under its own id, and none of its rows is from the earlier build.
+//! again whole, under its own id, and none of its rows is from the earlier build. Only here does a server read
+//! a scenario. See journal 1703.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use fabric_study::{BUILD, BatchManifest};
+use fabric_study::{BUILD, BatchManifest, InputFile, Job};
 use tokio::time::sleep;
 
 use super::{Server, lock};
 use crate::Hash;
-use crate::api::{OpenSweep, RequestId, Submit};
+use crate::api::{JobSpec, OpenSweep, RequestId, Submit};
 use crate::catalog::{AsOf, Submission};
+use crate::delta::Base;
 use crate::error::{Kind, Result};
+use crate::process::run_blocking;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Every server reads a job's files at the same time, so none may run out of memory for that.
+const MAX_INPUT_BYTES: usize = 256 << 20;
 
 impl Server {
     pub(super) async fn carry_over_sweeps(self: &Arc<Self>) {
@@ -57,7 +62,10 @@ impl Server {
             if stored.build == BUILD {
                 return Ok(());
             }
-            let jobs = (0..).map_while(|index| stored.get(index)).collect();
+            let mut jobs = Vec::from_iter((0..).map_while(|index| stored.get(index)));
+            for jobs in jobs.chunk_by_mut(|one, next| one.stored_files() == next.stored_files()) {
+                self.resolve_again(jobs).await?;
+            }
             let new =
                 self.clone().submit(Submit { build: BUILD.into(), jobs, scenarios: None }).await?;
             let (catalog, old) = (&self.replica().catalog, std::mem::replace(part, new));
@@ -75,5 +83,42 @@ impl Server {
         let request = RequestId::of(&(id, BUILD));
         let open = OpenSweep { build: BUILD.into(), sweep, parts, request };
         self.clone().open_sweep(open, as_of).await.map(drop)
+    }
+
+    /// Gives `jobs`, which have the same files, the scenarios that this build's command would have sent. They then
+    /// have this build's corrections, and the keys of that command's runs.
+    async fn resolve_again(&self, jobs: &mut [JobSpec]) -> Result<()> {
+        let (mut files, mut room) = (BTreeMap::new(), MAX_INPUT_BYTES);
+        for (name, &file) in &jobs[0].inputs {
+            let contents = self.read_file(file).await?;
+            let problem = "its input files are too large for a server to read, so repeat its command";
+            room = room.checked_sub(contents.len()).ok_or(Kind::TooLarge.because(problem))?;
+            files.insert(name.clone(), InputFile::new(contents.into()));
+        }
+        let base = match &jobs[0].shared {
+            Some(shared) => self.read_file(shared.base).await?,
+            None => Vec::new(),
+        };
+        let mut specs = jobs.to_vec();
+        let resolved = run_blocking(move || {
+            let whole = |spec: &JobSpec| {
+                let shared = spec.shared.as_ref().map(|it| it.delta.apply(&base)).transpose()?;
+                let scenario = shared.unwrap_or_else(|| spec.scenario.clone()).into();
+                Ok(Job { label: spec.label.clone(), seed: spec.seed, scenario, files: files.clone() })
+            };
+            let mut whole = specs.iter().map(whole).collect::<Result<Vec<_>>>()?;
+            Job::carry_over(&mut whole);
+            let base = String::from_utf8_lossy(&base);
+            let base = Base::new(&base);
+            for (spec, job) in specs.iter_mut().zip(whole) {
+                match &mut spec.shared {
+                    Some(shared) => shared.delta = base.delta_to(&job.scenario.text()),
+                    None => spec.scenario = job.scenario.text().into(),
+                }
+            }
+            Ok(specs)
+        });
+        jobs.clone_from_slice(&resolved.await?);
+        Ok(())
     }
 }

@@ -162,7 +162,7 @@ fn planned(job: &JobSpec, own: &str, base: &[u8]) -> Result<PlannedRun> {
     })
 }
 
-/// A server never parses a scenario. The worker's loader can reach only the job's inputs.
+/// A server parses no scenario that it is sent. The worker's loader can reach only the job's inputs.
 fn check_job(job: &JobSpec, scenario: &Delta) -> Result<()> {
     check_limit("bytes in a scenario, files aside", scenario.text_bytes(), MAX_TEXT_BYTES)?;
     check_limit("bytes in a job", json_bytes(&(job, scenario)), 2 * MAX_TEXT_BYTES)?;

@@ -38,6 +38,9 @@ pub struct Request {
     pub defaults: Vec<String>,
     /// Whether the scenario may have no load, because clients will bring their own.
     pub allows_no_load: bool,
+    /// Whether the scenario was resolved for an earlier version's run that this one is to do in its place. The settings
+    /// that it lacks then have their defaults, and not the values that would repeat that version's run.
+    pub is_carried_over: bool,
 }
 
 impl Request {

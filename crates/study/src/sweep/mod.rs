@@ -3,7 +3,7 @@
 
 mod file;
 mod folder;
-mod parquet;
+pub(crate) mod parquet;
 mod parts;
 mod table;
 mod verdicts;

@@ -5,10 +5,12 @@ use std::sync::Arc;
 use parquet::basic::{LogicalType, Repetition, Type as Physical};
 use parquet::data_type::{ByteArrayType, DataType, DoubleType, Int64Type};
 use parquet::errors::Result;
+use parquet::file::reader::{FileReader, SerializedFileReader};
+use parquet::record::RowAccessor;
 use parquet::file::writer::{SerializedColumnWriter, SerializedFileWriter};
 use parquet::schema::types::Type;
 
-pub(super) fn encode(columns: &[(String, Cells)]) -> Result<Vec<u8>> {
+pub(crate) fn encode(columns: &[(String, Cells)]) -> Result<Vec<u8>> {
     let fields = columns.iter().map(|(name, cells)| field(name, cells).map(Arc::new));
     let schema = Type::group_type_builder("sweep").with_fields(fields.collect::<Result<_>>()?);
     let mut file = SerializedFileWriter::new(Vec::new(), schema.build()?.into(), Arc::default())?;
@@ -25,6 +27,22 @@ pub(super) fn encode(columns: &[(String, Cells)]) -> Result<Vec<u8>> {
     }
     group.close()?;
     file.into_inner()
+}
+
+/// Reads what [`encode`] wrote.
+pub(crate) fn decode(contents: &[u8]) -> Result<Vec<(String, Cells)>> {
+    let file = SerializedFileReader::new(bytes::Bytes::copy_from_slice(contents))?;
+    let rows = file.get_row_iter(None)?.collect::<Result<Vec<_>>>()?;
+    let fields = file.metadata().file_metadata().schema_descr().columns().iter().enumerate();
+    let columns = fields.map(|(at, field)| {
+        let cells = match field.physical_type() {
+            Physical::INT64 => Cells::Whole(rows.iter().map(|it| it.get_long(at)).collect::<Result<_>>()?),
+            Physical::DOUBLE => Cells::Real(rows.iter().map(|it| it.get_double(at).ok()).collect()),
+            _ => Cells::Text(rows.iter().map(|it| it.get_string(at).ok().cloned()).collect()),
+        };
+        Ok((field.name().to_owned(), cells))
+    });
+    columns.collect()
 }
 
 fn field(name: &str, cells: &Cells) -> Result<Type> {
@@ -48,7 +66,7 @@ fn write<Kind: DataType>(
 }
 
 /// A column's cells, of which some may be empty.
-pub(super) enum Cells {
+pub(crate) enum Cells {
     Text(Vec<Option<String>>),
     Whole(Vec<i64>),
     Real(Vec<Option<f64>>),

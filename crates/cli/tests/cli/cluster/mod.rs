@@ -1,5 +1,6 @@
 //! Clusters of real servers, etcd members and workers.
 
+mod backups;
 mod deletions;
 mod earlier;
 mod faults;

@@ -51,7 +51,10 @@ fn tables_that_were_not_stored_are_made_again_but_only_by_their_own_build() {
     let _servers = cluster.upgrade_servers(BUILD);
     cluster.start_upgraded(&format!("runs show {}", run.key)).wait().exits(0).prints("finished");
     let fetch = cluster.start_upgraded(&format!("runs fetch {} --out other", run.key));
-    fetch.wait().exits(2).complains(&format!("only build {BUILD}"));
+    fetch.wait().exits(3).complains(&format!("only build {BUILD}"));
+    cluster.test_dir.call("check other").complains("parquet");
+    cluster.call(&format!("runs fetch {} --out other", run.key)).exits(0);
+    cluster.test_dir.call("check other").exits(0);
 }
 
 fn long_scenario() -> String {

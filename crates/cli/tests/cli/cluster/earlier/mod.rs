@@ -1,6 +1,7 @@
 //! The folders that earlier builds' servers wrote. `make` says what is in each archive.
 
 mod interrupted;
+mod steps;
 
 use std::collections::BTreeSet;
 use std::fs;

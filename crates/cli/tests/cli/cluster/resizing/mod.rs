@@ -5,6 +5,9 @@ mod last_copies;
 mod lists;
 mod old_lists;
 mod placement;
+mod repairs;
+mod restores;
+mod shut_out;
 mod tokens;
 
 use std::fs;

@@ -15,20 +15,20 @@ use super::old_lists::end_of;
 use crate::harness::{INCAST, TestDir, wait_for};
 
 impl Cluster {
-    fn text_of(&self, file: &str) -> String {
+    pub(super) fn text_of(&self, file: &str) -> String {
         fs::read_to_string(self.test_dir.path(file)).unwrap()
     }
 
-    fn server_file(&self, file: &str) -> ServerFile {
+    pub(super) fn server_file(&self, file: &str) -> ServerFile {
         ServerFile::read(&self.test_dir.path(file)).unwrap()
     }
 
-    fn team_file(&self) -> ClusterFile {
+    pub(super) fn team_file(&self) -> ClusterFile {
         ClusterFile::read(&self.test_dir.path("c")).unwrap()
     }
 
     /// How many runs the first server lists for a caller that shows `token`.
-    fn runs_for(&self, token: &str) -> Result<usize, Kind> {
+    pub(super) fn runs_for(&self, token: &str) -> Result<usize, Kind> {
         let mut file = ClusterFile { token: token.into(), ..self.team_file() };
         file.servers.truncate(1);
         let client = Client::new(&file).unwrap().with_retry_timeout(Duration::ZERO);
@@ -37,7 +37,7 @@ impl Cluster {
     }
 
     /// The status and the body of the first server's answer, in a cluster without TLS.
-    fn answer_to(&self, token: &str, line: &str, body: &Value) -> (u16, String) {
+    pub(super) fn answer_to(&self, token: &str, line: &str, body: &Value) -> (u16, String) {
         let (url, body, mut answer) =
             (&self.team_file().servers[0], body.to_string(), String::new());
         let mut stream = TcpStream::connect(&url["http://".len()..]).unwrap();
