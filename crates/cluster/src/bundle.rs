@@ -12,7 +12,7 @@ use crate::Hash;
 use crate::api::SharedScenario;
 use crate::error::{At, Kind, Result};
 
-const SUMMARY: &str = "summary.json";
+pub(crate) const SUMMARY: &str = "summary.json";
 pub(crate) const SCENARIO: &str = "scenario.toml";
 /// Takes the place of a scenario that is mostly in another stored file.
 const SHARED_SCENARIO: &str = "scenario.shared.json";

@@ -25,6 +25,8 @@ use crate::{ClusterFile, Hash, Remote, ServerFile};
 /// How servers say that they wait for a first start.
 pub(crate) const ALL_EMPTY: &str = "every server's folder is empty";
 
+const PREFIX: &str = "prefix ";
+
 fn permit_in(dir: &Path) -> PathBuf {
     dir.join("first-start")
 }
@@ -37,12 +39,21 @@ fn text_of_permit(permit: &Metadata, server: &ServerFile) -> String {
     format!("# This cluster has never started. Its first start removes this file.\n{identity}\n")
 }
 
+/// The permit ends with this. Servers that are given another prefix go on with an earlier cluster's results.
+fn line_of_prefix(server: &ServerFile) -> String {
+    format!("{PREFIX}{}\n", server.etcd.prefix)
+}
+
+fn prefix_in(permit: &str) -> Option<String> {
+    permit.lines().find_map(|line| line.strip_prefix(PREFIX)).map(String::from)
+}
+
 /// Leaves the permit in `dir`, for the cluster of this `server`.
 pub(crate) fn write_permit(dir: &Path, server: &ServerFile) -> Result<()> {
     let path = permit_in(dir);
     let write = || {
         let staged = AtomicFile::private(&path)?;
-        let text = text_of_permit(&staged.file().metadata()?, server);
+        let text = text_of_permit(&staged.file().metadata()?, server) + &line_of_prefix(server);
         staged.with(text.as_bytes())?.commit()
     };
     write().at(&path)
@@ -70,7 +81,7 @@ pub(crate) fn use_permit(
 ) -> Result<()> {
     let (dir, permit) = (folder_of(path), permit_in(folder_of(path)));
     let found = permit.metadata().ok().zip(fs::read_to_string(&permit).ok());
-    if found.is_none_or(|(metadata, text)| text != text_of_permit(&metadata, server)) {
+    if found.is_none_or(|(metadata, text)| !text.starts_with(&text_of_permit(&metadata, server))) {
         return Ok(());
     }
     begin()?;
@@ -86,10 +97,14 @@ pub(crate) fn use_permit(
 pub fn init(dir: &Path, is_forced: bool) -> Result<()> {
     let remote = Remote::open(dir)?;
     if is_forced || has_permit(dir) {
-        tell_later_list(&remote, dir)?;
+        if is_forced {
+            tell_later_list(&remote, dir)?;
+        }
+        let permit = fs::read_to_string(permit_in(dir)).ok().filter(|_| !is_forced);
+        let init = Init { prefix: permit.as_deref().and_then(prefix_in) };
         // Every server is needed anyway. So the permit is kept until each has answered.
         for server in ServerClient::to_each(&ClusterFile::read(dir)?)? {
-            let init = |_| server.call_although_unhealthy(&Init {});
+            let init = |_| server.call_although_unhealthy(&init);
             remote.wait(remote.client.on_any_server(init))?;
         }
         remove_permit(dir)?;

@@ -57,7 +57,9 @@ impl Receipts {
                 (Ok(hash), &[owner, name]) => {
                     self.owners.entry(name.to_owned()).or_default().push((hash, owner.to_owned()));
                 }
-                (Ok(hash), &[_, name, build]) => _ = self.builds.insert((name.into(), hash, build.into())),
+                (Ok(hash), &[_, name, build]) => {
+                    _ = self.builds.insert((name.into(), hash, build.into()))
+                }
                 _ => {}
             }
         }
@@ -80,7 +82,13 @@ impl Receipts {
     }
 
     /// Durably appends to the receipts in `dir` those for `files` that these lack.
-    pub fn add(&self, dir: &Path, owner: &str, build: Option<&str>, files: &[(&Path, Hash)]) -> io::Result<()> {
+    pub fn add(
+        &self,
+        dir: &Path,
+        owner: &str,
+        build: Option<&str>,
+        files: &[(&Path, Hash)],
+    ) -> io::Result<()> {
         let new = files.iter().filter(|&&(name, hash)| !self.owners(name, hash).contains(&owner));
         // A full disk may have cut the last line short, so each receipt begins a line itself.
         let line = |(name, hash): &(&Path, Hash)| format!("\n{hash}\t{owner}\t{}", escaped(name));

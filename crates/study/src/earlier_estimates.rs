@@ -32,7 +32,9 @@ impl StudyKind {
 
     /// What to show in place of all that was printed about [such results](Self::has_earlier_estimates).
     pub fn text_of_earlier_estimates(self, dir: &Path) -> String {
-        let Some((names, rows)) = read_table(dir).filter(|_| self != Self::Designs) else { return notice() };
+        let Some((names, rows)) = read_table(dir).filter(|_| self != Self::Designs) else {
+            return notice();
+        };
         let column = |name| names.iter().position(|it| it == name);
         let last = column("status").unwrap_or(0);
         let shown = Vec::from_iter((0..=last).chain(column("requirements")).chain(column("basis")));
@@ -47,17 +49,26 @@ impl StudyKind {
             Vec::from_iter(shown.iter().map(|&at| row[at].replace(char::is_control, " ")))
         };
         let table = text_table(cells(names.clone()), rows.into_iter().map(cells));
-        format!("{}\n\n{table}\n\nThe figures are in {}.", notice(), dir.join(TABLE_AS_CSV).display())
+        format!(
+            "{}\n\n{table}\n\nThe figures are in {}.",
+            notice(),
+            dir.join(TABLE_AS_CSV).display()
+        )
     }
 }
 
 /// Says why no mark of such results is sure.
 pub fn notice() -> String {
-    format!("Every mark of an estimate here is unsure, because {OF_OTHER_BUILD}. Give the command again to decide them.")
+    format!(
+        "Every mark of an estimate here is unsure, because {OF_OTHER_BUILD}. Give the command again to decide them."
+    )
 }
 
 /// The file with this `name` and these `contents`, without the sure marks and the bounds of its estimates.
-pub fn without_sure_marks(name: &str, contents: &[u8]) -> Result<Vec<u8>, Box<dyn std::error::Error>> {
+pub fn without_sure_marks(
+    name: &str,
+    contents: &[u8],
+) -> Result<Vec<u8>, Box<dyn std::error::Error>> {
     if name.ends_with(".json") {
         let mut json = serde_json::from_slice(contents)?;
         withdraw(&mut json);
@@ -69,10 +80,13 @@ pub fn without_sure_marks(name: &str, contents: &[u8]) -> Result<Vec<u8>, Box<dy
     };
     let estimates = Vec::from_iter(bases.iter().map(|it| it.as_deref().is_some_and(is_estimate)));
     for (name, cells) in &mut columns {
-        let end = [("_low", 0.0), ("_high", f64::INFINITY)].into_iter().find(|it| name.ends_with(it.0));
+        let end =
+            [("_low", 0.0), ("_high", f64::INFINITY)].into_iter().find(|it| name.ends_with(it.0));
         for row in (0..estimates.len()).filter(|&row| estimates[row]) {
             match (&mut *cells, end) {
-                (Cells::Text(marks), _) if name == "requirements" && marks[row].as_deref().is_some_and(is_sure) => {
+                (Cells::Text(marks), _)
+                    if name == "requirements" && marks[row].as_deref().is_some_and(is_sure) =>
+                {
                     marks[row] = Some(UNSURE.into());
                 }
                 (Cells::Real(ends), Some((_, end))) => ends[row] = ends[row].and(Some(end)),
@@ -92,7 +106,9 @@ fn withdraw(json: &mut Value) {
             }
             for (key, value) in fields {
                 match (&**key, value.as_str()) {
-                    ("mark" | "delivery" | "grade", Some(word)) if is_sure(word) => *value = UNSURE.into(),
+                    ("mark" | "delivery" | "grade", Some(word)) if is_sure(word) => {
+                        *value = UNSURE.into()
+                    }
                     ("call", Some("clear" | "unopposed" | "trade_off")) => *value = UNSURE.into(),
                     ("sentences", _) => *value = json!([notice()]),
                     ("answer", Some(_)) => *value = notice().into(),
@@ -109,7 +125,8 @@ fn names_an_estimate(json: &Value) -> bool {
     match json {
         Value::Array(items) => items.iter().any(names_an_estimate),
         Value::Object(fields) => {
-            fields.get("basis").and_then(Value::as_str).is_some_and(is_estimate) || fields.values().any(names_an_estimate)
+            fields.get("basis").and_then(Value::as_str).is_some_and(is_estimate)
+                || fields.values().any(names_an_estimate)
         }
         _ => false,
     }
@@ -125,7 +142,8 @@ fn is_sure(word: &str) -> bool {
 
 /// The header and the rows of the sweep's table in `dir`, which all have the same length.
 fn read_table(dir: &Path) -> Option<(Vec<String>, Vec<Vec<String>>)> {
-    let mut table = csv::Reader::from_reader(Cursor::new(read_plain(&dir.join(TABLE_AS_CSV)).ok()?));
+    let mut table =
+        csv::Reader::from_reader(Cursor::new(read_plain(&dir.join(TABLE_AS_CSV)).ok()?));
     let cells = |row: &csv::StringRecord| Vec::from_iter(row.iter().map(String::from));
     let names = Some(cells(table.headers().ok()?)).filter(|it| !it.is_empty())?;
     Some((names, table.records().flatten().map(|row| cells(&row)).collect()))

@@ -144,7 +144,9 @@ impl Job {
         let loader = Loader::sealed(files.map(|(name, file)| (name.into(), file.contents.clone())));
         for job in jobs {
             let (text, schemes) = (Some(job.scenario.text().into()), vec![job.label.clone()]);
-            if let Ok(scenario) = loader.load(&Request { text, schemes, is_carried_over: true, ..Request::default() }) {
+            if let Ok(scenario) =
+                loader.load(&Request { text, schemes, is_carried_over: true, ..Request::default() })
+            {
                 let resolved = scenario.resolved(&job.label, job.seed);
                 if resolved.files.iter().all(|(name, _)| job.files.contains_key(name)) {
                     job.scenario = resolved.toml.into();

@@ -70,8 +70,9 @@ impl StudyKind {
         let others = others.filter(|&name| name != self.main_file() && dir.join(name).exists());
         let is_earlier = self.has_earlier_estimates(dir);
         let read = |name| match read_unchanged(dir, name)? {
-            contents if is_earlier => without_sure_marks(name, &contents)
-                .map_err(|why| Error::Refused(format!("cannot read {}: {why}", dir.join(name).display()))),
+            contents if is_earlier => without_sure_marks(name, &contents).map_err(|why| {
+                Error::Refused(format!("cannot read {}: {why}", dir.join(name).display()))
+            }),
             contents => Ok(contents),
         };
         others.chain([self.main_file()]).map(|name| Ok((name, read(name)?))).collect()

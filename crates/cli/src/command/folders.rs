@@ -16,14 +16,14 @@ pub fn one_run(dir: &Path) -> Result<Run, Failure> {
     })
 }
 
-/// Makes `results/<name>-<n>`, for the first n that is free.
+/// Makes `results/<name>-<n>`, with a higher n than any other has, so that it is the [`latest_folder`].
 pub fn fresh_folder(name: &str) -> Result<PathBuf, Failure> {
     let refuse = |error| {
         let problem = format!("cannot write to results/: {error}; use --out");
         Failure::bad_input_or_full_disk(problem, Some(&error))
     };
     fabric_durable::create_dir_all(Path::new("results")).map_err(refuse)?;
-    let mut number = 1;
+    let mut number = last_number(name).unwrap_or(0) + 1;
     loop {
         let dir = PathBuf::from(format!("results/{name}-{number}"));
         match std::fs::create_dir(&dir) {
@@ -43,9 +43,15 @@ pub fn folder_name(name: &str) -> String {
 
 /// The last of the folders `results/<name>-<n>`.
 pub fn latest_folder(name: &str) -> Result<PathBuf, Failure> {
+    let none = || Failure::bad_input(format!("there is no results/{name}-1 to resume; use --out"));
+    last_number(name).map(|number| format!("results/{name}-{number}").into()).ok_or_else(none)
+}
+
+fn last_number(name: &str) -> Option<u64> {
     let number = |entry: &str| entry.strip_prefix(name)?.strip_prefix('-')?.parse::<u64>().ok();
     let entries = std::fs::read_dir("results").into_iter().flatten().flatten();
-    let latest = entries.filter_map(|entry| number(entry.file_name().to_str()?)).max();
-    let none = || Failure::bad_input(format!("there is no results/{name}-1 to resume; use --out"));
-    latest.map(|number| format!("results/{name}-{number}").into()).ok_or_else(none)
+    entries
+        .filter_map(|entry| number(entry.file_name().to_str()?))
+        .filter(|&it| it < u64::MAX / 2)
+        .max()
 }

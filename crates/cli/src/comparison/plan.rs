@@ -127,7 +127,7 @@ impl ComparisonPlan {
         for run in &found {
             RunWriter::ensure_idle(&run.dir).map_err(Error::invalid_input)?;
         }
-        let warnings = carry_over(dir.as_ref(), &found)?;
+        let warnings = carry_over(dir.as_ref(), &found, false)?;
         if !warnings.is_empty() {
             found = find_runs(&dir)?;
         }
@@ -146,6 +146,19 @@ impl ComparisonPlan {
             options,
             warnings,
         })
+    }
+
+    /// Moves another build's runs in `dir` aside, as [`Self::resume`] does, even if they are all finished. A command that
+    /// is resumed there then does them again. Returns the warnings.
+    #[doc(hidden)]
+    pub fn carry_over(dir: &Path) -> Result<Vec<String>> {
+        let found =
+            if dir.exists() { Run::find(dir).map_err(Error::invalid_input)? } else { Vec::new() };
+        found
+            .iter()
+            .try_for_each(|run| RunWriter::ensure_idle(&run.dir))
+            .map_err(Error::invalid_input)?;
+        carry_over(dir, &found, true)
     }
 
     /// What will make the runs slow, and what is odd on only some of their seeds. [`Scenario::warnings`] has those about the scenario itself.

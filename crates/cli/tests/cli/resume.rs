@@ -410,3 +410,16 @@ fn a_verdict_above_that_cannot_be_removed_is_named_and_does_not_stop_a_resumptio
     ended.exits(0).complains("a report that lacks these runs stays");
     assert_eq!(run.summary()["status"], "finished");
 }
+
+#[test]
+fn resuming_goes_on_in_the_latest_folder_although_an_earlier_one_was_deleted() {
+    let test_dir = TestDir::with_scenario(crate::harness::INCAST);
+    let run = "run scenario.toml --set name=tiny --scheme hpcc --seeds 1";
+    (0..2).for_each(|_| _ = test_dir.call(run).exits(0));
+    std::fs::remove_dir_all(test_dir.path("results/tiny-1")).unwrap();
+    test_dir.call(run).exits(0);
+    let latest = test_dir.run_folder("results/tiny-3", "hpcc", 1);
+    latest.make_interrupted();
+    test_dir.call(&format!("{run} --resume")).exits(0);
+    assert_eq!(latest.summary()["status"], "finished");
+}

@@ -63,7 +63,10 @@ pub(crate) struct ShareMembers {
 
 /// Tells a server that its cluster is new, so that it may begin with an empty folder.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Init {}
+pub(crate) struct Init {
+    /// That of the new cluster. A server with another is part of an earlier one, and does not begin.
+    pub prefix: Option<String>,
+}
 
 /// Asks whether nothing in a server's folder shows that the cluster has ever begun.
 #[derive(Serialize, Deserialize)]

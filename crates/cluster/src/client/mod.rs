@@ -11,7 +11,7 @@ mod submission;
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 pub use remote::Remote;
@@ -20,6 +20,7 @@ pub(crate) use results::upload_again;
 
 use backoff::Backoff;
 use fabric_records::ScratchFolder;
+use futures_util::future::join_all;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
@@ -42,6 +43,8 @@ const MAX_ROUNDS_COUNTED: u32 = 4;
 #[derive(Clone)]
 pub struct Client {
     server_clients: watch::Sender<Arc<[ServerClient]>>,
+    /// The file of those servers.
+    file: Arc<Mutex<ClusterFile>>,
     current: Arc<AtomicUsize>,
     retry_timeout: Duration,
     max_backoff: Duration,
@@ -66,6 +69,7 @@ impl Client {
         let current = Arc::new(fastrand::usize(..server_clients.len()).into());
         Ok(Self {
             server_clients: watch::Sender::new(server_clients),
+            file: Mutex::new(cluster.clone()).into(),
             current,
             retry_timeout: RETRY_TIMEOUT,
             max_backoff: MAX_BACKOFF,
@@ -91,8 +95,32 @@ impl Client {
     /// Has this client and its clones go on with the servers of `cluster`, from one chosen at random.
     pub(crate) fn move_to(&self, cluster: &ClusterFile) -> Result<()> {
         self.server_clients.send_replace(ServerClient::to_each(cluster)?.into());
+        *self.file() = cluster.clone();
         self.current.store(fastrand::usize(..cluster.servers.len()), Relaxed);
         Ok(())
+    }
+
+    fn file(&self) -> MutexGuard<'_, ClusterFile> {
+        self.file.lock().expect("nothing panics while it is locked")
+    }
+
+    /// Goes on with the servers that these `known` ones list too. A full server can pass no file on, and those with
+    /// room may have been added since the caller's file was written.
+    async fn add_listed_servers(&self, known: &[ServerClient]) {
+        let ask = known.iter().map(|it| it.call_although_unhealthy(&ShareMembers { known: None }));
+        let Some(members) = join_all(Vec::from_iter(ask)).await.into_iter().flatten().max() else {
+            return;
+        };
+        let file = self.file().clone();
+        let mut all = file.with(&members);
+        // A file that names none of the list's addresses reaches its servers through a tunnel.
+        let is_direct = file.servers.iter().any(|url| all.servers.contains(url));
+        if is_direct && all.servers.iter().any(|url| !file.servers.contains(url)) {
+            let unlisted =
+                Vec::from_iter(file.servers.into_iter().filter(|url| !all.servers.contains(url)));
+            all.servers.extend(unlisted);
+            _ = self.move_to(&all);
+        }
     }
 
     /// The list of servers, as any one of them knows it.
@@ -139,6 +167,9 @@ impl Client {
             let last_error = combine_errors(&errors);
             if started.elapsed() >= self.retry_timeout {
                 return Err(last_error);
+            }
+            if last_error.kind == Kind::DiskFull {
+                self.add_listed_servers(&servers).await;
             }
             if started.elapsed() > WARN_AFTER && !std::mem::replace(&mut has_warned, true) {
                 tracing::warn!("still trying: {last_error}");

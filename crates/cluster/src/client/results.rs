@@ -10,8 +10,7 @@ use std::{fs, io};
 use fabric_durable::STAGING_PREFIX;
 use fabric_engine::RunControl;
 use fabric_records::{Run, ScratchFolder, Summary, ensure_plain_folder};
-use fabric_study::RunSettings;
-use fabric_study::{BUILD, MeasuredRun, Reruns, remake};
+use fabric_study::{BUILD, MEASURING, MeasuredRun, Reruns, RunSettings, remake};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use tokio::sync::mpsc::UnboundedReceiver;
 
@@ -61,8 +60,11 @@ impl Client {
         let is_there = dir.symlink_metadata().is_ok();
         let lacks_tables = |it: Run| result.is_metrics_only && it.verify().is_err();
         if is_there && !open_if_same(dir, &result.measured.summary).is_some_and(lacks_tables) {
-            let dir = dir.to_owned();
+            let (dir, bundle) = (dir.to_owned(), result.bundle);
             let run = run_blocking(move || fetched_before(&dir, result.measured.summary)).await?;
+            if record.key == bundle {
+                self.compare_with_save(bundle, record.inputs.get(Reruns::FILE), &run.dir).await?;
+            }
             return Ok(Fetched { run, analysis: None });
         }
         let parent = fabric_durable::folder_of(dir);
@@ -99,6 +101,49 @@ impl Client {
             drop(staging);
             run.dir = dir;
             Ok(Fetched { run, analysis })
+        })
+        .await
+    }
+
+    /// Fails unless the run in `dir` has every file of a saved `bundle`, and gives it the saved `reruns`. Two saves of
+    /// one run have the same summary, and may differ in the user's own files.
+    async fn compare_with_save(
+        &self,
+        bundle: Hash,
+        reruns: Option<&Hash>,
+        dir: &Path,
+    ) -> Result<()> {
+        let scratch = ScratchFolder::new()?;
+        let (packed, folder) = (scratch.path().join(BUNDLE), scratch.path().join("run"));
+        fs::create_dir(&folder).at(&folder)?;
+        self.download_bundle(bundle, &packed, &folder).await?;
+        let has_reruns = match reruns {
+            Some(&file) => self.download(file, &packed).await.map(|()| true)?,
+            None => false,
+        };
+        let dir = dir.to_owned();
+        run_blocking(move || {
+            for entry in fs::read_dir(&folder).at(&folder)? {
+                let name = entry.at(&folder)?.file_name();
+                let [saved, own] = [&folder, &dir].map(|it| Hash::of_file(&it.join(&name)).ok());
+                if name != bundle::SUMMARY && saved != own {
+                    let exists = fabric_records::Error::Exists(dir.clone());
+                    return Err(Kind::Invalid.because(format!(
+                        "{exists}; its {} is not as it was saved",
+                        name.display()
+                    )));
+                }
+            }
+            let path = dir.join(Reruns::FILE);
+            if has_reruns && (!path.exists() || Reruns::are_in(&path)) {
+                let (own, saved) =
+                    (fs::read(&path).unwrap_or_default(), fs::read(&packed).at(&packed)?);
+                let merged = Reruns::merge(own.clone(), saved, MEASURING);
+                if merged != own {
+                    fabric_durable::write(&path, &merged).at(&path)?;
+                }
+            }
+            Ok(())
         })
         .await
     }

@@ -21,7 +21,7 @@ pub(crate) use records::{records_in, remove_records};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{At, Kind, Result};
-use crate::store::{Store, has_files};
+use crate::store::{Records, Store, has_files};
 
 const STORE_VERSION: u32 = 2;
 const STORE_VERSION_FILE: &str = "store/version.json";
@@ -88,10 +88,15 @@ impl Version {
     }
 }
 
-/// Whether the folder has an earlier version's member, set aside or not.
+/// Whether the folder has an earlier version's member, set aside or not. Once the cluster has gone on from that, it
+/// says nothing of an empty store, which may have lost any number of later results.
 pub(crate) fn has_ledger(dir: &Path) -> bool {
-    dir.join("etcd/earlier").exists()
-        || !dir.join(LEDGER_VERSION_FILE).exists() && dir.join("etcd/data/member/wal").exists()
+    let (is_aside, store) = (dir.join("etcd/earlier").exists(), dir.join("store"));
+    let has_records = || Records(store.join("records")).file_names().is_ok_and(|it| !it.is_empty());
+    match dir.join(LEDGER_VERSION_FILE).exists() {
+        true => is_aside && (has_files(&store) || has_records()),
+        false => is_aside || dir.join("etcd/data/member/wal").exists(),
+    }
 }
 
 /// Moves an earlier version's member out of the way of the next one, and returns where it is.
@@ -100,7 +105,7 @@ pub(crate) fn set_ledger_aside(dir: &Path) -> Result<Option<PathBuf>> {
     if has_ledger(dir) && !aside.exists() {
         fabric_durable::rename(&data, &aside).at(&data)?;
     }
-    Ok(aside.exists().then_some(aside))
+    Ok(has_ledger(dir).then_some(aside))
 }
 
 /// Says that what is in `etcd/data` from now on is not needed at the next start.

@@ -91,7 +91,8 @@ impl Server {
         let (mut files, mut room) = (BTreeMap::new(), MAX_INPUT_BYTES);
         for (name, &file) in &jobs[0].inputs {
             let contents = self.read_file(file).await?;
-            let problem = "its input files are too large for a server to read, so repeat its command";
+            let problem =
+                "its input files are too large for a server to read, so repeat its command";
             room = room.checked_sub(contents.len()).ok_or(Kind::TooLarge.because(problem))?;
             files.insert(name.clone(), InputFile::new(contents.into()));
         }
@@ -104,7 +105,12 @@ impl Server {
             let whole = |spec: &JobSpec| {
                 let shared = spec.shared.as_ref().map(|it| it.delta.apply(&base)).transpose()?;
                 let scenario = shared.unwrap_or_else(|| spec.scenario.clone()).into();
-                Ok(Job { label: spec.label.clone(), seed: spec.seed, scenario, files: files.clone() })
+                Ok(Job {
+                    label: spec.label.clone(),
+                    seed: spec.seed,
+                    scenario,
+                    files: files.clone(),
+                })
             };
             let mut whole = specs.iter().map(whole).collect::<Result<Vec<_>>>()?;
             Job::carry_over(&mut whole);

@@ -83,7 +83,7 @@ impl Server {
         user: Promise,
         contents: Option<Blob>,
     ) -> Result<Copies> {
-        let copies = self.make_copies(files, user, contents).await?;
+        let copies = self.make_copies(files.clone(), user, contents).await?;
         if self.is_enough(&copies) {
             return Ok(copies);
         }
@@ -91,6 +91,10 @@ impl Server {
             copies.last_error.unwrap_or(Kind::Unavailable.because("no other one is up"));
         let kind =
             if last_error.kind == Kind::DiskFull { Kind::DiskFull } else { Kind::Unavailable };
+        // The caller may give up, and no record would then name its files. Each further try makes them new again.
+        if let (Kind::DiskFull, Some((subject, _))) = (kind, user) {
+            self.release_unrecorded(subject, files).await;
+        }
         Err(kind.because(format!("no second machine takes a copy: {last_error}")))
     }
 

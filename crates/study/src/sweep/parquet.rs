@@ -6,8 +6,8 @@ use parquet::basic::{LogicalType, Repetition, Type as Physical};
 use parquet::data_type::{ByteArrayType, DataType, DoubleType, Int64Type};
 use parquet::errors::Result;
 use parquet::file::reader::{FileReader, SerializedFileReader};
-use parquet::record::RowAccessor;
 use parquet::file::writer::{SerializedColumnWriter, SerializedFileWriter};
+use parquet::record::RowAccessor;
 use parquet::schema::types::Type;
 
 pub(crate) fn encode(columns: &[(String, Cells)]) -> Result<Vec<u8>> {
@@ -36,7 +36,9 @@ pub(crate) fn decode(contents: &[u8]) -> Result<Vec<(String, Cells)>> {
     let fields = file.metadata().file_metadata().schema_descr().columns().iter().enumerate();
     let columns = fields.map(|(at, field)| {
         let cells = match field.physical_type() {
-            Physical::INT64 => Cells::Whole(rows.iter().map(|it| it.get_long(at)).collect::<Result<_>>()?),
+            Physical::INT64 => {
+                Cells::Whole(rows.iter().map(|it| it.get_long(at)).collect::<Result<_>>()?)
+            }
             Physical::DOUBLE => Cells::Real(rows.iter().map(|it| it.get_double(at).ok()).collect()),
             _ => Cells::Text(rows.iter().map(|it| it.get_string(at).ok().cloned()).collect()),
         };

@@ -43,11 +43,21 @@ pub fn fetch(remote: &Remote, records: &[RunRecord], sweep: Option<&Sweep>, out:
     };
     let (wanted, mut last_error) = (Vec::from_iter(done.iter().map(place)), None);
 
-    let new = Vec::from_iter(wanted.iter().map(|(_, dir)| dir.as_path()).filter(|it| !it.exists()));
+    // Folders that are there already come first, so that a refusal of one changes nothing.
+    let is_there = Vec::from_iter(wanted.iter().map(|(_, dir)| dir.symlink_metadata().is_ok()));
+    let those = |are_there| {
+        Vec::from_iter(
+            wanted.iter().zip(&is_there).filter(|it| *it.1 == are_there).map(|it| it.0.clone()),
+        )
+    };
+    let (old, absent) = (those(true), those(false));
+    let mut checked = remote.wait(remote.client.fetch_available(&old))?.into_iter();
+
+    let new = Vec::from_iter(absent.iter().map(|(_, dir)| dir.as_path()));
     let withdrawn = Withdrawn::covering(&new, out);
     let plans = if comparison.is_some() { plans(&places) } else { Vec::new() };
     let plan_files = Vec::from_iter(plans.iter().filter_map(|it| PlanFile::write(out, it)));
-    let fetched = remote.wait(remote.client.fetch_available(&wanted));
+    let fetched = remote.wait(remote.client.fetch_available(&absent));
     let present = wanted.iter().filter(|(_, dir)| dir.exists()).count();
     // The folder may have a run from before it was deleted.
     let has_all = places.iter().all(|&(scheme, seed)| run_dir(out, scheme, seed).exists());
@@ -62,7 +72,9 @@ pub fn fetch(remote: &Remote, records: &[RunRecord], sweep: Option<&Sweep>, out:
         withdrawn.restore();
     }
 
-    let fetched = fetched?;
+    let mut fetched = fetched?.into_iter();
+    let fetched =
+        is_there.iter().filter_map(|&it| if it { checked.next() } else { fetched.next() });
     let has_auto_seeds = !is_crowded && outline.as_ref().is_some_and(|it| it.has_auto_seeds);
     let new = HashSet::<_>::from_iter(new);
     for (run, fetched) in done.iter().zip(fetched) {

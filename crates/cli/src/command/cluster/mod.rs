@@ -2,6 +2,7 @@
 
 pub mod choice;
 mod fetch;
+mod left_out;
 pub mod runs;
 mod setup;
 mod status;

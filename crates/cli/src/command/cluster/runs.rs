@@ -12,6 +12,7 @@ use fabric_records::Summary;
 use serde::Deserialize;
 
 use super::fetch::fetch;
+use super::left_out::left_out;
 use super::{ClusterArg, local_time, print_json, table};
 use crate::exit::{Exit, Failure, Outcome, eprint_line, print_line, print_warnings};
 
@@ -110,6 +111,10 @@ pub fn runs(args: &Args) -> Outcome {
 
 pub fn save(args: &SaveArgs) -> Outcome {
     let (remote, mut exit) = (args.cluster.open()?, Exit::Done);
+    for line in left_out(&args.dir) {
+        eprint_line(line);
+        exit = Exit::Incomplete;
+    }
     for run in find_runs(&args.dir)? {
         if run.summary.can_resume() {
             eprint_line(format_args!(

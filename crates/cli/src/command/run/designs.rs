@@ -38,6 +38,10 @@ pub fn run(args: &Args, cluster: Option<&Path>) -> Outcome {
     let mut plans = Vec::new();
     for (name, scenario) in &scenarios {
         outputs.check_no_link(Path::new(name))?;
+        // No other command makes the verdict on designs, and one verdict never mixes builds.
+        if args.recovery.resume {
+            output.warn(&ComparisonPlan::carry_over(&out.join(name))?);
+        }
         let plan =
             plans.push_mut(ComparisonPlan::new(scenario, &options.clone().out(out.join(name)))?);
         warnings.extend_from_slice(plan.warnings());

@@ -11,7 +11,8 @@ use super::servers::kill;
 use super::{Cluster, SERVERS, bundle};
 use crate::harness::{names_in, wait_for};
 
-const SWEEP: &str = "sweep scenario.toml --set name=beside-the-load --scheme hpcc --seed 9000 --seeds 3 --out o";
+const SWEEP: &str =
+    "sweep scenario.toml --set name=beside-the-load --scheme hpcc --seed 9000 --seeds 3 --out o";
 
 /// The files below `dir`, as a program that copies it lists them.
 fn files_below(dir: &Path) -> Vec<PathBuf> {
@@ -34,12 +35,16 @@ fn a_copy_of_running_stores_has_every_result_from_before_it_began() {
         cluster.call(SWEEP).exits(0);
         saved = cluster.runs();
         saved.retain(|run| run.state == State::Finished);
-        let listed = SERVERS.map(|it| files_below(&cluster.test_dir.path(&format!("c/{it}/store"))));
+        let listed =
+            SERVERS.map(|it| files_below(&cluster.test_dir.path(&format!("c/{it}/store"))));
         // Reusing a result replaces its record, and the copy reads the files only afterwards.
         cluster.call(SWEEP).exits(0);
         load.goes_on();
         for path in listed.iter().flatten() {
-            let copy = cluster.test_dir.path("backup").join(path.strip_prefix(cluster.test_dir.path("c")).unwrap());
+            let copy = cluster
+                .test_dir
+                .path("backup")
+                .join(path.strip_prefix(cluster.test_dir.path("c")).unwrap());
             fs::create_dir_all(copy.parent().unwrap()).unwrap();
             _ = fs::copy(path, copy);
         }
@@ -67,7 +72,9 @@ fn a_replaced_record_goes_after_a_day_or_with_its_run() {
     let cluster = Cluster::with_workers(1);
     (0..2).for_each(|_| _ = cluster.call(SWEEP).exits(0));
     let [aged, deleted, kept] = &cluster.runs()[..] else { panic!("there are three runs") };
-    wait_for("both records", || [aged, deleted, kept].iter().all(|it| cluster.records_of(it).len() == 2).then_some(()));
+    wait_for("both records", || {
+        [aged, deleted, kept].iter().all(|it| cluster.records_of(it).len() == 2).then_some(())
+    });
 
     cluster.call(&format!("runs delete {}", deleted.key)).exits(0);
     wait_for("only its deletion", || (cluster.records_of(deleted).len() == 1).then_some(()));
@@ -92,9 +99,13 @@ fn the_file_of_a_result_that_gets_its_tables_stays_for_the_copies_that_name_it()
     assert!(cluster.runs().iter().all(|run| bundle(run) != earlier));
 
     // A server that was away removes the files of both in one pass, if it removes any.
-    wait_for("its copies", || [earlier, bundle(&witness)].iter().all(|&it| cluster.holds("server-1", it)).then_some(()));
+    wait_for("its copies", || {
+        [earlier, bundle(&witness)].iter().all(|&it| cluster.holds("server-1", it)).then_some(())
+    });
     cluster.kill_server("server-1");
-    wait_for("the deletion", || cluster.call(&format!("runs delete {}", witness.key)).code.filter(|&it| it == 0));
+    wait_for("the deletion", || {
+        cluster.call(&format!("runs delete {}", witness.key)).code.filter(|&it| it == 0)
+    });
     [earlier, bundle(&witness)].iter().for_each(|&it| cluster.age("server-1", it));
     let _server = cluster.start_server("server-1");
     wait_for("a pass", || (!cluster.holds("server-1", bundle(&witness))).then_some(()));

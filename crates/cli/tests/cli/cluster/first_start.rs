@@ -87,3 +87,19 @@ fn up_begins_a_cluster_whose_folder_was_copied_before_it_ever_ran() {
     cluster.copy("original", "c");
     cluster.up(0);
 }
+
+#[test]
+fn the_permit_of_new_keys_does_not_begin_the_cluster_whose_prefix_they_were_given() {
+    let cluster = Cluster::set_up();
+    fs::create_dir(cluster.test_dir.path("etc")).unwrap();
+    for name in SERVERS {
+        let text = fs::read_to_string(cluster.test_dir.path(&format!("c/{name}.toml"))).unwrap();
+        cluster
+            .test_dir
+            .write(&format!("etc/{name}.toml"), text.replace("prefix = \"", "prefix = \"earlier-"));
+    }
+    let _servers = cluster.start_empty("etc");
+    cluster.wait_until_all_wait();
+    cluster.test_dir.call("cluster init --dir c").exits(3).complains("Put the disks back");
+    cluster.wait_until_all_wait();
+}

@@ -4,6 +4,7 @@ mod backups;
 mod deletions;
 mod earlier;
 mod faults;
+mod fetches;
 mod first_start;
 mod folders;
 mod histories;

@@ -30,8 +30,9 @@ pub(in crate::server) fn is_blank(dir: &Path) -> bool {
 
 impl Server {
     /// Changes nothing on a server that has begun.
-    pub(in crate::server) async fn init(self: Arc<Self>, _: Init) -> Result<()> {
-        if self.replica().standing().is_blank {
+    pub(in crate::server) async fn init(self: Arc<Self>, Init { prefix }: Init) -> Result<()> {
+        if self.replica().standing().is_blank && prefix.is_none_or(|it| it == self.file.etcd.prefix)
+        {
             let list = self.list();
             self.change_stored(move |stored| stored.keep_list(&list.members)).await?;
             self.replica().begin();

@@ -9,7 +9,7 @@ use fabric_study::stored::StudyKind;
 
 use super::{Cluster, SERVERS};
 use crate::cluster::upgrades::WORKER;
-use crate::harness::{Running, names_in, wait_for};
+use crate::harness::{INCAST, Running, TestDir, names_in, wait_for};
 
 const RELEASES: [&[u8]; 2] = [include_bytes!("8e71031c.tar.gz"), include_bytes!("265ee6e6.tar.gz")];
 const VARY: &str = "--seeds 1 --vary switch.buffer=8MB,16MB";
@@ -35,6 +35,23 @@ impl Cluster {
 }
 
 #[test]
+fn servers_that_have_lost_their_stores_do_not_go_back_to_the_ledger_from_before_an_upgrade() {
+    let (cluster, servers) = Cluster::upgraded(super::BEFORE_RECORDS);
+    drop(servers);
+    for server in SERVERS {
+        assert!(cluster.test_dir.path(&format!("c/{server}/etcd/earlier")).exists());
+        wait_for("its removal", || {
+            fs::remove_dir_all(cluster.test_dir.path(&format!("c/{server}/store"))).ok()
+        });
+    }
+    for _ in 0..2 {
+        let _servers = SERVERS.map(|it| cluster.start_server(it));
+        (0..3)
+            .for_each(|index| cluster.wait_until_it_says(index, "every server's folder is empty"));
+    }
+}
+
+#[test]
 fn a_result_without_tables_is_fetched_with_all_that_its_own_build_needs_to_make_them() {
     for archive in RELEASES {
         let (cluster, _servers) = Cluster::upgraded(archive);
@@ -46,7 +63,10 @@ fn a_result_without_tables_is_fetched_with_all_that_its_own_build_needs_to_make_
         for RunRecord { key, result, .. } in runs {
             let back = cluster.test_dir.run_folder(&format!("back/{}", key.short()), "dcqcn", 1);
             assert_eq!(Some(back.digest()), result.unwrap().measured.summary.digest);
-            let again = format!("run {} --scheme dcqcn --seed 1 --seeds 1", back.path("scenario.toml").display());
+            let again = format!(
+                "run {} --scheme dcqcn --seed 1 --seeds 1",
+                back.path("scenario.toml").display()
+            );
             cluster.test_dir.call(&format!("{again} --out {key}")).exits(0);
         }
     }
@@ -56,7 +76,9 @@ fn a_result_without_tables_is_fetched_with_all_that_its_own_build_needs_to_make_
 fn an_attached_sweep_of_an_earlier_releases_estimates_has_no_sure_mark() {
     for archive in RELEASES {
         let (cluster, _servers) = Cluster::upgraded(archive);
-        cluster.call(&format!("sweeps attach {} --out o", cluster.sweep_named("estimates").id)).exits(0);
+        cluster
+            .call(&format!("sweeps attach {} --out o", cluster.sweep_named("estimates").id))
+            .exits(0);
         assert_eq!(cluster.column("o/sweep.csv", "requirements"), ["unsure"; 2]);
         assert_eq!(cluster.column("o/sweep.csv", "read_p99_high"), ["inf"; 2]);
     }
@@ -76,7 +98,10 @@ fn a_queued_sweep_is_done_once_and_as_this_builds_command_would_do_it() {
         cluster.call(&format!("sweeps attach {id} --out attached")).exits(0);
         cluster.call(&format!("sweep ring.toml {VARY} --scheme dcqcn --out repeated")).exits(0);
         for name in ["run", "digest", "collective_time"] {
-            assert_eq!(cluster.column("attached/sweep.csv", name), cluster.column("repeated/sweep.csv", name));
+            assert_eq!(
+                cluster.column("attached/sweep.csv", name),
+                cluster.column("repeated/sweep.csv", name)
+            );
         }
         assert_eq!(new_runs(), 2);
     }
@@ -97,11 +122,40 @@ fn a_local_sweep_of_an_earlier_release_shows_no_sure_mark_and_is_kept_when_it_is
         let names = ["sweep.csv", "sweep.parquet", "verdicts.json"];
         let before = names.map(|name| fs::read(dir.join(name)).unwrap());
         for _ in 0..2 {
-            test_dir.call(&format!("sweep reads.toml {VARY} --engine fluid --verdicts --out swept")).exits(0);
+            test_dir
+                .call(&format!("sweep reads.toml {VARY} --engine fluid --verdicts --out swept"))
+                .exits(0);
         }
-        assert_eq!(names.map(|name| fs::read(dir.join(name.replace('.', ".kept-1."))).unwrap()), before);
+        assert_eq!(
+            names.map(|name| fs::read(dir.join(name.replace('.', ".kept-1."))).unwrap()),
+            before
+        );
         assert!(!dir.join("sweep.kept-2.csv").exists());
         assert!(!test_dir.call("sweep --watch swept").exits(0).stdout.contains("another version"));
+    }
+}
+
+#[test]
+fn designs_that_another_build_compared_are_judged_again_by_their_command() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.write("other.toml", format!("switch.buffer = '8MB'\n{INCAST}"));
+    let designs = "run scenario.toml other.toml --scheme hpcc --seeds 1 --out o";
+    test_dir.call(designs).exits(0);
+    let names =
+        Vec::from_iter(names_in(&test_dir.path("o")).into_iter().filter(|it| !it.contains('.')));
+    for name in &names {
+        let run = test_dir.run_folder(&format!("o/{name}"), "hpcc", 1);
+        let mut summary = run.summary();
+        summary["build"] = "0123456789abcdef".into();
+        run.doctor("summary.json", summary.to_string());
+    }
+    test_dir.call(&format!("{designs} --resume")).exits(0).complains("build-01234567");
+    assert!(names.len() == 2 && test_dir.path("o/designs.json").exists());
+    for name in &names {
+        let builds = ["", "/build-01234567"].map(|it| {
+            test_dir.run_folder(&format!("o/{name}{it}"), "hpcc", 1).summary()["build"].clone()
+        });
+        assert_eq!(builds, [BUILD, "0123456789abcdef"]);
     }
 }
 
@@ -109,24 +163,34 @@ fn a_local_sweep_of_an_earlier_release_shows_no_sure_mark_and_is_kept_when_it_is
 fn a_comparison_that_an_earlier_release_began_is_finished_beside_its_runs() {
     for archive in RELEASES {
         let cluster = Cluster::unpacked(archive, "");
-        let (test_dir, run) = (&cluster.test_dir, "run ring.toml --set training.0.ranks=4 --seeds 2");
+        let (test_dir, run) =
+            (&cluster.test_dir, "run ring.toml --set training.0.ranks=4 --seeds 2");
         let places = [("dcqcn", 1), ("dcqcn", 2), ("hpcc", 1), ("hpcc", 2)];
-        let summary = |out: &str, (scheme, seed)| fs::read(test_dir.run_folder(out, scheme, seed).path("summary.json")).ok();
-        let is_finished = |json: &Vec<u8>| serde_json::from_slice::<serde_json::Value>(json).unwrap()["status"] == "finished";
+        let summary = |out: &str, (scheme, seed)| {
+            fs::read(test_dir.run_folder(out, scheme, seed).path("summary.json")).ok()
+        };
+        let is_finished = |json: &Vec<u8>| {
+            serde_json::from_slice::<serde_json::Value>(json).unwrap()["status"] == "finished"
+        };
         let before = places.map(|it| summary("unfinished", it).filter(is_finished));
 
         // One of its runs had not begun, which takes the command itself.
-        test_dir.call("run --resume unfinished").exits(3).complains("its own are kept in unfinished/build-");
+        test_dir
+            .call("run --resume unfinished")
+            .exits(3)
+            .complains("its own are kept in unfinished/build-");
         test_dir.call(&format!("{run} --resume --out unfinished")).exits(0);
         test_dir.call("run --resume unfinished").exits(0);
         test_dir.call(&format!("{run} --out fresh")).exits(0);
         for (scheme, seed) in places {
-            let [resumed, fresh] = ["unfinished", "fresh"].map(|it| test_dir.run_folder(it, scheme, seed));
+            let [resumed, fresh] =
+                ["unfinished", "fresh"].map(|it| test_dir.run_folder(it, scheme, seed));
             assert_eq!(resumed.digest(), fresh.digest());
             assert_eq!(resumed.summary()["build"], BUILD);
         }
         let names = names_in(&test_dir.path("unfinished"));
-        let aside = format!("unfinished/{}", names.iter().find(|it| it.starts_with("build-")).unwrap());
+        let aside =
+            format!("unfinished/{}", names.iter().find(|it| it.starts_with("build-")).unwrap());
         assert_eq!(places.map(|it| summary(&aside, it).filter(is_finished)), before);
         test_dir.call("report unfinished").exits(0);
     }

@@ -4,7 +4,7 @@ use fabric_study::BUILD;
 
 use super::{Cluster, NO_ROOM};
 use crate::cluster::workers::make_a_program_without;
-use crate::harness::wait_for;
+use crate::harness::{names_in, wait_for};
 
 #[test]
 fn the_others_make_up_the_copies_of_a_dead_server_and_give_them_up_when_it_is_back() {
@@ -24,7 +24,8 @@ fn the_others_make_up_the_copies_of_a_dead_server_and_give_them_up_when_it_is_ba
 }
 
 #[test]
-fn servers_that_are_replaced_by_empty_ones_of_another_build_get_their_files_and_say_so_until_then() {
+fn servers_that_are_replaced_by_empty_ones_of_another_build_get_their_files_and_say_so_until_then()
+{
     let cluster = Cluster::new("--servers 3 --workers 0 --copies 2 --as-separate-machines");
     let runs = cluster.save_runs(1, 12);
     let shares = cluster.wait_for_copies(2, &runs, &[1, 2, 3]);
@@ -38,7 +39,9 @@ fn servers_that_are_replaced_by_empty_ones_of_another_build_get_their_files_and_
     cluster.lose(1);
     cluster.edit_file_of(1, |text| format!("{NO_ROOM}{text}"));
     let full = start(1);
-    wait_for("both warnings", || (says("server-1 is build") && says("server-1 is still comparing")).then_some(()));
+    wait_for("both warnings", || {
+        (says("server-1 is build") && says("server-1 is still comparing")).then_some(())
+    });
     drop(full);
     cluster.edit_file_of(1, |text| text.replace(NO_ROOM, ""));
 
@@ -49,8 +52,45 @@ fn servers_that_are_replaced_by_empty_ones_of_another_build_get_their_files_and_
             servers.push(start(number));
         }
         assert_eq!(cluster.wait_for_copies(2, &runs, &[1, 2, 3]), shares);
-        wait_for("no warning of it", || (!says(&format!("server-{number} is still comparing"))).then_some(()));
+        wait_for("no warning of it", || {
+            (!says(&format!("server-{number} is still comparing"))).then_some(())
+        });
     }
     cluster.wait_for_servers(3);
     cluster.assert_fetches(&runs);
+}
+
+#[test]
+fn a_file_that_names_only_full_servers_still_saves_and_fetches() {
+    let cluster = Cluster::with_workers(0);
+    cluster.copy("c/cluster.toml", "first.toml");
+    (0..2).for_each(|_| _ = cluster.add_server());
+    cluster.kill_all_servers();
+    (1..=3).for_each(|it| cluster.edit_file_of(it, |text| format!("{NO_ROOM}{text}")));
+    let _servers = cluster.start_servers(1..=5);
+    cluster.wait_until_up_to_date(5);
+
+    cluster.test_dir.call("run scenario.toml --scheme hpcc --out local").exits(0);
+    cluster.test_dir.call("save local --cluster first.toml").exits(0);
+    let fetch = format!("runs fetch {} --out back --cluster first.toml", cluster.runs()[0].key);
+    cluster.test_dir.call(&fetch).exits(0);
+}
+
+#[test]
+fn a_result_that_no_second_disk_took_does_not_stay_for_ever() {
+    let cluster = Cluster::with_workers(0);
+    cluster.kill_all_servers();
+    (2..=3).for_each(|it| cluster.edit_file_of(it, |text| format!("{NO_ROOM}{text}")));
+    let _servers = cluster.start_servers(1..=3);
+    cluster.wait_until_up_to_date(3);
+    cluster.try_to_save(1, 1).exits(3).complains("full");
+
+    let store = cluster.test_dir.path("c/server-1/store");
+    let files = || {
+        let folders = names_in(&store).into_iter().filter(|it| it.len() == 2);
+        Vec::from_iter(folders.flat_map(|it| names_in(&store.join(it))))
+    };
+    assert!(!files().is_empty());
+    files().iter().for_each(|it| cluster.age("server-1", it.parse().unwrap()));
+    wait_for("their removal", || files().is_empty().then_some(()));
 }

@@ -81,7 +81,9 @@ fn a_server_whose_file_has_lost_its_machines_name_is_no_second_machine() {
     cluster.kill_all_servers();
     (2..=3).for_each(|it| cluster.edit_file_of(it, |text| format!("machine = \"alpha\"\n{text}")));
     let _servers = cluster.start_servers(1..=3);
-    wait_for("a warning", || cluster.status().warnings.into_iter().find(|it| it.contains("server-1 cannot tell which")));
+    wait_for("a warning", || {
+        cluster.status().warnings.into_iter().find(|it| it.contains("server-1 cannot tell which"))
+    });
     cluster.wait_until_up_to_date(3);
     cluster.try_to_save(1, 1).exits(3).prints("all one machine");
 }

@@ -52,7 +52,11 @@ impl Drop for Process {
 impl Cluster {
     fn with_tls(test_dir: TestDir, flags: &str) -> Self {
         let hosts = [own_addresses(), own_addresses()].concat()[..4].join(",");
-        test_dir.call(&format!("cluster setup --servers {hosts} --dir c --as-separate-machines {flags}")).exits(0);
+        test_dir
+            .call(&format!(
+                "cluster setup --servers {hosts} --dir c --as-separate-machines {flags}"
+            ))
+            .exits(0);
         Self { remote: Remote::open(&test_dir.path("c")).unwrap(), test_dir }
     }
 
@@ -61,7 +65,10 @@ impl Cluster {
     }
 
     fn write_pair(&self, pair: &toml::Value) {
-        self.test_dir.write("pair.pem", ["key", "certificate"].map(|it| pair[it].as_str().unwrap()).concat());
+        self.test_dir.write(
+            "pair.pem",
+            ["key", "certificate"].map(|it| pair[it].as_str().unwrap()).concat(),
+        );
     }
 
     /// Starts a script, and waits for its first line.
@@ -89,14 +96,20 @@ fn no_command_sends_its_token_to_a_removed_servers_certificate() {
     cluster.remove_server_in_the_end(4);
     servers.remove(&4);
     cluster.write_pair(&pair);
-    let _listener = cluster.python(LISTEN, file.servers[3]["https://".len()..].trim_end_matches(":7470"));
+    let _listener =
+        cluster.python(LISTEN, file.servers[3]["https://".len()..].trim_end_matches(":7470"));
 
     for _ in 0..24 {
         cluster.test_dir.call("runs list --cluster users.toml").exits(0);
     }
     drop(servers);
-    cluster.test_dir.call("runs list --cluster users.toml").exits(3).complains("has not been removed");
-    let heard = String::from_utf8_lossy(&fs::read(cluster.test_dir.path("heard")).unwrap()).into_owned();
+    cluster
+        .test_dir
+        .call("runs list --cluster users.toml")
+        .exits(3)
+        .complains("has not been removed");
+    let heard =
+        String::from_utf8_lossy(&fs::read(cluster.test_dir.path("heard")).unwrap()).into_owned();
     assert!(heard.contains("Bearer") && !heard.contains(&file.token), "{heard}");
 }
 
@@ -126,7 +139,10 @@ fn a_copy_of_a_servers_file_is_given_no_key_and_other_users_cannot_read_a_server
         assert_eq!(wait_for("its key", || key.metadata().ok()).permissions().mode() & 0o777, 0o600);
     }
     let proof = cluster.server_file("c/server-3.toml").as_caller().token;
-    assert_eq!(cluster.answer_to(&proof, "POST /api/peer/hand-over-key", &json!({})), (200, "null".into()));
+    assert_eq!(
+        cluster.answer_to(&proof, "POST /api/peer/hand-over-key", &json!({})),
+        (200, "null".into())
+    );
 }
 
 #[test]
@@ -142,8 +158,13 @@ fn running_servers_take_up_a_new_token_at_once_and_keep_it_whatever_their_files_
     let download = format!("GET /api/peer/files/{}", bundle(&run));
     let assert_changed = || {
         assert_eq!(wait_for("the runs", || cluster.runs_for(&new).ok()), 1);
-        assert_eq!([&old, &old_proof].map(|it| cluster.answer_to(it, &download, &json!({})).0), [401; 2]);
-        wait_for("its pages", || (cluster.answer_to(&new, "GET /", &json!({})).0 == 200).then_some(()));
+        assert_eq!(
+            [&old, &old_proof].map(|it| cluster.answer_to(it, &download, &json!({})).0),
+            [401; 2]
+        );
+        wait_for("its pages", || {
+            (cluster.answer_to(&new, "GET /", &json!({})).0 == 200).then_some(())
+        });
     };
     assert_eq!(cluster.runs_for(&old), Err(Kind::Unauthorized));
     assert_changed();
@@ -160,15 +181,26 @@ fn a_server_that_comes_back_from_before_a_new_token_gives_the_old_one_nothing_an
     cluster.wait_for_copies(3, std::slice::from_ref(&run), &[1, 2, 3]);
     cluster.kill_server("server-1");
     cluster.copy("c/server-1.toml", "old.toml");
-    cluster.test_dir.call("cluster change-token --dir c").exits(0).complains("server-1 did not answer");
+    cluster
+        .test_dir
+        .call("cluster change-token --dir c")
+        .exits(0)
+        .complains("server-1 did not answer");
 
     let _first = cluster.test_dir.start("cluster server old.toml --dir c/server-1");
-    wait_for("its name", || cluster.status().warnings.into_iter().find(|it| it.contains("server-1 has another token")));
+    wait_for("its name", || {
+        cluster.status().warnings.into_iter().find(|it| it.contains("server-1 has another token"))
+    });
     let record = names_in(&cluster.test_dir.path("c/server-1/store/records")).pop_first().unwrap();
-    let [subject, time, checksum] = Vec::from_iter(record.split('.'))[..] else { panic!("{record}") };
+    let [subject, time, checksum] = Vec::from_iter(record.split('.'))[..] else {
+        panic!("{record}")
+    };
     let names = json!({"names": [[subject, time.parse::<i64>().unwrap(), checksum]]});
     assert_eq!(cluster.answer_to(&old, "POST /api/peer/records", &names).0, 503);
-    assert_eq!(cluster.answer_to(&old, &format!("GET /api/peer/files/{}", bundle(&run)), &json!({})).0, 503);
+    assert_eq!(
+        cluster.answer_to(&old, &format!("GET /api/peer/files/{}", bundle(&run)), &json!({})).0,
+        503
+    );
     (0..24).for_each(|_| _ = cluster.call("runs list").exits(0));
 
     // A repeat reaches it by the token that it still has.
@@ -181,7 +213,11 @@ fn no_token_is_changed_without_every_servers_file() {
     let cluster = Cluster::with_workers(0);
     let token = cluster.team_file().token;
     fs::remove_file(cluster.test_dir.path("c/server-2.toml")).unwrap();
-    cluster.test_dir.call("cluster change-token --dir c").exits(2).complains("lacks the file of the server");
+    cluster
+        .test_dir
+        .call("cluster change-token --dir c")
+        .exits(2)
+        .complains("lacks the file of the server");
     assert_eq!(cluster.team_file().token, token);
 }
 
@@ -193,7 +229,8 @@ fn a_removal_succeeds_only_once_the_team_has_shut_that_server_out_of_its_etcd() 
         test_dir.call(&format!("cluster setup --servers {host} --dir {name}")).exits(0);
         let text = fs::read_to_string(test_dir.path(&format!("{name}/server-1.toml"))).unwrap();
         let file: toml::Table = text.parse().unwrap();
-        let pems = [&file["cluster"]["authority"], &file["tls"]["certificate"], &file["tls"]["key"]];
+        let pems =
+            [&file["cluster"]["authority"], &file["tls"]["certificate"], &file["tls"]["key"]];
         for (what, pem) in ["ca", "cert", "key"].into_iter().zip(pems) {
             test_dir.write(&format!("{name}/{what}.pem"), pem.as_str().unwrap());
         }
@@ -202,22 +239,38 @@ fn a_removal_succeeds_only_once_the_team_has_shut_that_server_out_of_its_etcd() 
     let (url, root) = (format!("https://{host}:7471"), test_dir.path(""));
     let start_etcd = |trusted: &str| {
         let mut etcd = Command::new("etcd");
-        etcd.args(["--listen-client-urls", &url, "--advertise-client-urls", &url, "--data-dir=etcd"]);
+        etcd.args([
+            "--listen-client-urls",
+            &url,
+            "--advertise-client-urls",
+            &url,
+            "--data-dir=etcd",
+        ]);
         etcd.args(["--listen-peer-urls", &format!("http://{host}:7472"), "--log-level=error"]);
-        etcd.args(["--cert-file=own/cert.pem", "--key-file=own/key.pem", "--trusted-ca-file", trusted]);
+        etcd.args([
+            "--cert-file=own/cert.pem",
+            "--key-file=own/key.pem",
+            "--trusted-ca-file",
+            trusted,
+        ]);
         Process(etcd.current_dir(&root).stderr(Stdio::null()).spawn().unwrap())
     };
     let etcd = start_etcd("old/ca.pem");
-    let flags = format!("--etcd {url} --etcd-ca own/ca.pem --etcd-cert old/cert.pem --etcd-key old/key.pem");
+    let flags = format!(
+        "--etcd {url} --etcd-ca own/ca.pem --etcd-cert old/cert.pem --etcd-key old/key.pem"
+    );
     let cluster = Cluster::with_tls(test_dir, &flags);
     let servers = cluster.start_servers(1..=4);
     cluster.wait_until_up_to_date(4);
-    let refusal = || Some(cluster.remove_server(4).exits(3)).filter(|it| it.stderr.contains("off the list"));
+    let refusal =
+        || Some(cluster.remove_server(4).exits(3)).filter(|it| it.stderr.contains("off the list"));
     wait_for("its removal", refusal).complains("still opens your etcd");
 
     drop((servers, etcd));
     for number in 1..=3 {
-        let swap = |text: String, what| text.replace(old[what].as_str().unwrap(), new[what].as_str().unwrap());
+        let swap = |text: String, what| {
+            text.replace(old[what].as_str().unwrap(), new[what].as_str().unwrap())
+        };
         cluster.edit_file_of(number, |text| ["certificate", "key"].into_iter().fold(text, swap));
     }
     let _again = (start_etcd("new/ca.pem"), cluster.start_servers(1..=3));
