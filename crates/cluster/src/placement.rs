@@ -23,6 +23,12 @@ impl Placement {
         Self { machines: staying.map(|it| (it, machine_of(it))).collect(), copies: members.copies }
     }
 
+    /// The same, if `server` took no files.
+    pub fn without(mut self, server: usize) -> Self {
+        self.machines.remove(&server);
+        self
+    }
+
     /// The servers that hold `file` while all are up and have room.
     pub fn holders_of(&self, file: Hash) -> Vec<usize> {
         self.holders_among(file, |_| true)

@@ -187,6 +187,11 @@ impl Reruns {
         if read_plain(&path).is_ok_and(|it| !it.is_empty() && !it.starts_with(FILE_START)) {
             return Err(io::Error::other("another program wrote it; move it away"));
         }
+        // This build may be unable to repeat the reruns that other code has made.
+        let stored = read_plain(&path).ok().and_then(|it| serde_json::from_slice::<Self>(&it).ok());
+        if stored.is_some_and(|it| it.measuring != self.measuring && !it.done.is_empty()) {
+            fabric_durable::set_aside(&path)?;
+        }
         fabric_durable::write(&path, &add_checksum(&serde_json::to_vec(self)?))
     }
 

@@ -83,6 +83,9 @@ impl Server {
         user: Promise,
         contents: Option<Blob>,
     ) -> Result<Copies> {
+        if user.is_some() {
+            self.check_room_for_records()?;
+        }
         let copies = self.make_copies(files.clone(), user, contents).await?;
         if self.is_enough(&copies) {
             return Ok(copies);
@@ -176,9 +179,13 @@ impl Server {
 
     /// Has files that some store has checked and fsynced where they belong, however long that takes.
     pub(super) async fn place(&self, files: BTreeSet<Hash>) -> Copies {
+        self.place_by(&self.placement(), files).await
+    }
+
+    pub(super) async fn place_by(&self, placement: &Placement, files: BTreeSet<Hash>) -> Copies {
         let (none, source) = (Copies::none_of(&files), self.file.index());
         let all = Arc::new(StoreCopies { files, source, user: None, contents: None });
-        self.ask_for_copies(&all, &self.placement(), none, Duration::MAX).await
+        self.ask_for_copies(&all, placement, none, Duration::MAX).await
     }
 
     /// Adds to `copies` until each file is where it belongs. In place of a server that is away or

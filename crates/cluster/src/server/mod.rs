@@ -30,6 +30,7 @@ mod rendezvous;
 mod replaced;
 mod replication;
 mod reruns;
+mod reserve;
 mod routes;
 mod runs;
 mod scrub;
@@ -57,7 +58,7 @@ use axum::Router;
 use tokio::runtime::Runtime;
 use tokio::sync::{Notify, watch};
 
-use crate::api::{Fingerprint, FolderId, PeerStatus};
+use crate::api::{Fingerprint, FolderId, PeerStatus, RequestId};
 use crate::config::listening_address;
 use crate::earlier::Version;
 use crate::error::{At, Kind, Result};
@@ -109,8 +110,9 @@ pub(crate) struct Server {
     admission: admission::Admission,
     /// Locked while files are removed.
     pins: Arc<tokio::sync::Mutex<Vec<own_copies::Pin>>>,
-    /// The surplus files that are about to be removed, unless another server counts on them first.
-    handing_over: Mutex<BTreeSet<Hash>>,
+    /// The surplus files that are about to be removed, unless another server counts on them first. Each has the name
+    /// of its latest hand-over.
+    handing_over: Mutex<BTreeMap<Hash, RequestId>>,
     repaired: AtomicU64,
     lacking: Mutex<scrub::Lacking>,
     unobtainable: AtomicU64,
@@ -290,6 +292,7 @@ impl Server {
             self.keep_largest_worker(),
             self.carry_over_sweeps(),
             self.scrub(),
+            self.keep_room_for_records(),
             self.probe_store(),
             self.clear_checkpoints()
         );

@@ -17,7 +17,7 @@ use crate::api::{
 use crate::earlier::bundles::is_tar;
 use crate::error::{Kind, Result};
 use crate::members::server_name;
-use crate::placement::ranked_for;
+use crate::placement::{Placement, ranked_for};
 use crate::process::run_blocking;
 use crate::server_client::ServerClient;
 
@@ -60,7 +60,7 @@ impl Server {
             let name = server_name(self.file.index());
             return Err(Kind::Unavailable.because(format!("{name} is being removed")));
         }
-        lock(&self.handing_over).retain(|file| !request.files.contains(file));
+        lock(&self.handing_over).retain(|file, _| !request.files.contains(file));
         let (store, at_hand) = (self.store.clone(), request.clone());
         let lacking = run_blocking(move || {
             if let Some(Blob(contents)) = &at_hand.contents {
@@ -175,14 +175,28 @@ impl Server {
     /// Two servers may differ for a moment on where a file belongs, and each count on the other. So
     /// the copy stays if anybody has asked this server to hold it meanwhile.
     pub(super) async fn hand_over(&self, file: Hash) {
-        let holders = self.placement().holders_of(file);
-        lock(&self.handing_over).insert(file);
-        let copies = self.place([file].into()).await;
-        let is_held = holders.iter().all(|&it| copies.has(file, it)) && self.is_enough(&copies);
+        let placement = self.placement();
+        self.hand_over_to(file, &placement, &placement.holders_of(file)).await;
+    }
+
+    /// Does so by this `placement`, if enough servers take the file and those that are `needed` are among them. Returns
+    /// whether it has.
+    pub(super) async fn hand_over_to(
+        &self,
+        file: Hash,
+        placement: &Placement,
+        needed: &[usize],
+    ) -> bool {
+        let turn = RequestId::default();
+        lock(&self.handing_over).insert(file, turn);
+        let copies = self.place_by(placement, [file].into()).await;
+        let is_held = needed.iter().all(|&it| copies.has(file, it)) && self.is_enough(&copies);
         let mut handing_over = lock(&self.handing_over);
-        if handing_over.remove(&file) && is_held {
+        let is_removed = handing_over.remove(&file) == Some(turn) && is_held;
+        if is_removed {
             self.store.remove(file);
         }
+        is_removed
     }
 
     /// Whether this server is being removed, or is no longer on the list.

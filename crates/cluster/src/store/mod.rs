@@ -82,6 +82,19 @@ impl Store {
             || refused.is_some_and(|at| at.elapsed() < COUNT_AS_FULL_FOR)
     }
 
+    /// How much is still free of the reserve that files must leave, from 0 to 1. Records go on using that up. It leaves
+    /// out what an operator keeps free beyond the usual reserve.
+    pub fn share_of_reserve_left(&self) -> f64 {
+        let Ok(disk) = rustix::fs::statvfs(&self.dir) else { return 1.0 };
+        let usual = KEEP_FREE_BYTES.min(disk.f_blocks * disk.f_frsize / 10);
+        let bytes =
+            (disk.f_bavail * disk.f_frsize, self.keep_free_bytes.map_or(usual, |it| it.min(usual)));
+        let share = |(free, reserve): (u64, u64)| {
+            if free >= reserve { 1.0 } else { free as f64 / reserve as f64 }
+        };
+        share(bytes).min(share((disk.f_favail, inodes_to_keep_free(&disk))))
+    }
+
     pub fn is_nearly_full(&self) -> bool {
         let Ok(disk) = rustix::fs::statvfs(&self.dir) else { return false };
         disk.f_favail < 2 * inodes_to_keep_free(&disk)

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use fabric_cluster::api::{Claim, GetStatus, Join, WorkerStatus};
+use fabric_cluster::api::{Claim, GetStatus, Join, ServerStatus, WorkerStatus};
 use fabric_study::BUILD;
 
 use super::folders::{UNSHARE, can_mount};
@@ -151,4 +151,49 @@ fn a_server_says_that_its_disk_hangs_although_only_fsync_does() {
     wait_for("a refusal", || status().err().filter(|it| it.message.contains("its disk hangs")));
     fs::remove_file(test_dir.path("hold")).unwrap();
     wait_for("an answer", || status().ok());
+}
+
+#[test]
+fn records_never_take_the_room_that_full_stores_need_for_a_deletion() {
+    for (servers, small) in [(3, 1), (5, 3)] {
+        let cluster =
+            Cluster::new(&format!("--servers {servers} --workers 2 --as-separate-machines"));
+        let test_dir = &cluster.test_dir;
+        let mount =
+            "mkdir -p disk $1 && mount -t tmpfs -o size=3m small disk && ln -s ../$1 disk/etcd";
+        test_dir.write("small", format!("{mount} && shift && exec \"$@\""));
+        if !can_mount(test_dir, "small trial") {
+            return;
+        }
+        let small = Vec::from_iter((0..small).map(|index| {
+            let name = SERVERS[index];
+            cluster.kill_server(name);
+            let server = format!("cluster server c/{name}.toml --dir disk");
+            let server = test_dir.start_under(&format!("{UNSHARE} sh small {name}"), &server);
+            wait_for("its answer", || cluster.runs_at(index));
+            server
+        }));
+
+        // The records of one sweep fit only in place of files, and those of the other do not fit at all.
+        let seeds = if small.len() == 1 { 150 } else { 900 };
+        let sweep = format!(
+            "sweep scenario.toml --set reads.0.bytes=1kB --scheme hpcc --seeds {seeds} --out o"
+        );
+        let (command, sweep) = (cluster.start(&sweep), cluster.sweep_of(seeds));
+        if small.len() == 1 {
+            command.wait().exits(0);
+        } else {
+            let is_lacking = |it: &&ServerStatus| it.lacks_room_for_records;
+            let lacking = || cluster.status().servers.iter().filter(is_lacking).count();
+            wait_for("full stores", || (lacking() == 3).then_some(()));
+            cluster.wait_for_log("worker-1", "last room for deletions");
+            cluster.call(&format!("sweeps cancel {sweep}")).exits(0);
+        }
+        let mut saved = cluster.runs();
+        saved.retain(|run| run.result.is_some());
+        let keys = Vec::from_iter(saved.iter().map(|run| run.key.short()));
+        cluster.call(&format!("runs fetch {} --out back", keys.join(" "))).exits(0);
+        cluster.call(&format!("runs delete {}", keys.join(" "))).exits(0);
+        cluster.wait_for_servers(servers);
+    }
 }

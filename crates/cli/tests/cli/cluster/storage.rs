@@ -52,7 +52,7 @@ fn tables_that_were_not_stored_are_made_again_but_only_by_their_own_build() {
     cluster.start_upgraded(&format!("runs show {}", run.key)).wait().exits(0).prints("finished");
     let fetch = cluster.start_upgraded(&format!("runs fetch {} --out other", run.key));
     fetch.wait().exits(3).complains(&format!("only build {BUILD}"));
-    cluster.test_dir.call("check other").complains("parquet");
+    cluster.test_dir.call("check other").exits(1);
     cluster.call(&format!("runs fetch {} --out other", run.key)).exits(0);
     cluster.test_dir.call("check other").exits(0);
 }

@@ -138,7 +138,7 @@ fn a_local_sweep_of_an_earlier_release_shows_no_sure_mark_and_is_kept_when_it_is
 #[test]
 fn designs_that_another_build_compared_are_judged_again_by_their_command() {
     let test_dir = TestDir::with_scenario(INCAST);
-    test_dir.write("other.toml", format!("switch.buffer = '8MB'\n{INCAST}"));
+    test_dir.write("other.toml", INCAST.replace("200kB", "300kB"));
     let designs = "run scenario.toml other.toml --scheme hpcc --seeds 1 --out o";
     test_dir.call(designs).exits(0);
     let names =

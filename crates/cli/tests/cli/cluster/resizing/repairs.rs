@@ -81,9 +81,12 @@ fn a_result_that_no_second_disk_took_does_not_stay_for_ever() {
     let cluster = Cluster::with_workers(0);
     cluster.kill_all_servers();
     (2..=3).for_each(|it| cluster.edit_file_of(it, |text| format!("{NO_ROOM}{text}")));
-    let _servers = cluster.start_servers(1..=3);
+    let mut servers = cluster.start_servers(1..=3);
     cluster.wait_until_up_to_date(3);
     cluster.try_to_save(1, 1).exits(3).complains("full");
+    // A running server also remembers for ten minutes that it was asked to hold them.
+    servers.remove(&1);
+    servers.extend(cluster.start_servers([1]));
 
     let store = cluster.test_dir.path("c/server-1/store");
     let files = || {

@@ -238,6 +238,9 @@ fn a_removal_succeeds_only_once_the_team_has_shut_that_server_out_of_its_etcd() 
     });
     let (url, root) = (format!("https://{host}:7471"), test_dir.path(""));
     let start_etcd = |trusted: &str| {
+        // etcd's gateway calls etcd with its own certificate.
+        let authorities = ["own/ca.pem", trusted].map(|it| fs::read(root.join(it)).unwrap());
+        fs::write(root.join("trusted.pem"), authorities.concat()).unwrap();
         let mut etcd = Command::new("etcd");
         etcd.args([
             "--listen-client-urls",
@@ -246,12 +249,11 @@ fn a_removal_succeeds_only_once_the_team_has_shut_that_server_out_of_its_etcd() 
             &url,
             "--data-dir=etcd",
         ]);
-        etcd.args(["--listen-peer-urls", &format!("http://{host}:7472"), "--log-level=error"]);
+        etcd.args(["--listen-peer-urls", &format!("http://{host}:7472")]);
         etcd.args([
             "--cert-file=own/cert.pem",
             "--key-file=own/key.pem",
-            "--trusted-ca-file",
-            trusted,
+            "--trusted-ca-file=trusted.pem",
         ]);
         Process(etcd.current_dir(&root).stderr(Stdio::null()).spawn().unwrap())
     };
