@@ -176,12 +176,12 @@ impl Server {
     /// the copy stays if anybody has asked this server to hold it meanwhile.
     pub(super) async fn hand_over(&self, file: Hash) {
         let placement = self.placement();
-        self.hand_over_to(file, &placement, &placement.holders_of(file)).await;
+        self.hand_over_by(file, &placement, &placement.holders_of(file)).await;
     }
 
     /// Does so by this `placement`, if enough servers take the file and those that are `needed` are among them. Returns
     /// whether it has.
-    pub(super) async fn hand_over_to(
+    pub(super) async fn hand_over_by(
         &self,
         file: Hash,
         placement: &Placement,

@@ -58,7 +58,7 @@ impl Server {
                     break;
                 }
                 let bytes = self.store.path(file).metadata().map_or(0, |it| it.len());
-                match self.hand_over_to(file, &others, &[]).await {
+                match self.hand_over_by(file, &others, &[]).await {
                     true => handed_bytes += bytes,
                     false => failures += 1,
                 }
