@@ -18,4 +18,4 @@ Before a new connection carries anything, the client asks every server of its fi
 
 ## Cost
 
-Each new connection waits for one question to every server. A server that is silent adds 250 ms to that, or 2 s while most are.
+Each new connection waits for one question to every server. On a busy machine `runs list` took 80 ms in place of 72, as the mean of 30. A server that is silent adds 250 ms to that, or 2 s while most are.

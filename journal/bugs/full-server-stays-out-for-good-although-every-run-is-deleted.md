@@ -20,4 +20,5 @@ Taking only deletions while it is full lost. The store would have gaps in what i
 
 ## Cost
 
-Some older results then have as few copies as the new ones, which is two of three servers. A store hands over no more than its records take, so another program that fills the disk does not empty it.
+Some older results then have as few copies as the new ones, which is two of three servers. A store hands over nothing unless its records could be the cause, and no more than they take, so another program that fills the disk does not empty it.
+The first version lacked that first condition. An existing test then hung, since a server that another program had filled gave away the one result that it was asked for.

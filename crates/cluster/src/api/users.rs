@@ -61,9 +61,6 @@ pub struct ServerStatus {
     /// Whether its store has little room left.
     #[serde(default)]
     pub is_nearly_full: bool,
-    /// Whether records have used up half of what its files leave free.
-    #[serde(default)]
-    pub lacks_room_for_records: bool,
     /// Copies that it has made again since it started.
     pub repaired: u64,
     /// Files that it lacked when it last looked, and has not copied since. `None` if it has not

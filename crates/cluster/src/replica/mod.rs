@@ -277,12 +277,28 @@ impl Replica {
         &self.own
     }
 
+    pub fn note_room(&mut self, is_lacking: bool) {
+        self.own.lacks_room = is_lacking;
+    }
+
+    /// Whether most stores have room for more than deletions, as far as they have said.
+    pub fn most_have_room(&self, now: Duration) -> bool {
+        let standings = self.answering(now).map(|(_, it)| it).chain([&self.own]);
+        self.own.servers.len().saturating_sub(standings.filter(|it| it.lacks_room).count())
+            >= self.majority()
+    }
+
     pub fn note_results_recorded(&mut self) {
         self.own.has_unrecorded_results = false;
     }
 
     pub fn holds(&self, name: Name) -> bool {
         self.held.contains_key(&name)
+    }
+
+    /// How many records the store has, apart from replaced ones.
+    pub fn count(&self) -> usize {
+        self.held.len()
     }
 
     pub fn held(&self) -> Vec<Name> {

@@ -52,6 +52,9 @@ pub(crate) struct Standing {
     pub is_caught_up: bool,
     /// Its store may have results of an earlier version, which no record names yet.
     pub has_unrecorded_results: bool,
+    /// Its disk has only the room left that deletions need.
+    #[serde(default)]
+    pub lacks_room: bool,
     /// The latest time of any record in its store.
     pub high_water_mark: i64,
     pub memory: Memory,
@@ -89,6 +92,7 @@ impl Standing {
             is_blank: false,
             is_caught_up: false,
             has_unrecorded_results: true,
+            lacks_room: false,
             high_water_mark: 0,
             memory,
             boots: BTreeSet::new(),

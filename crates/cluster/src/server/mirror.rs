@@ -237,7 +237,6 @@ impl Server {
             is_nearly_full: self.store.is_nearly_full(),
             repaired: self.repaired.load(Relaxed),
             lacking: self.lacking().count,
-            lacks_room_for_records: self.lacks_room_for_records(),
             unobtainable: self.unobtainable.load(Relaxed),
             unnamed: self.unnamed.load(Relaxed),
             largest_worker_bytes,

@@ -486,7 +486,9 @@ fn write_all(store: &Store, replica: &Mutex<Replica>, mut writes: Vec<Write>) ->
     if !names.is_empty() {
         store.records.write(&Vec::from_iter(writes.iter().flat_map(|it| it.records.clone())))?;
     }
+    let is_lacking = super::reserve::lacks_room(store);
     let mut replica = lock(replica);
+    replica.note_room(is_lacking);
     for Write { records, offer } in writes {
         for Sealed { name, record, .. } in records {
             replica.hold(name, record, offer.as_ref());

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use super::Server;
 use crate::error::{Kind, Result};
 use crate::process::run_blocking;
-use crate::replica::majority;
+use crate::store::Store;
 
 /// Below this share of its reserve, a store hands files over.
 const HAND_OVER_BELOW: f64 = 0.75;
@@ -23,16 +23,15 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_FAILURES: usize = 16;
 const RETRY_AFTER: Duration = Duration::from_secs(5);
 
-impl Server {
-    pub(super) fn lacks_room_for_records(&self) -> bool {
-        self.store.share_of_reserve_left() < REFUSE_BELOW
-    }
+/// Whether `store` has only the room left that deletions need.
+pub(super) fn lacks_room(store: &Store) -> bool {
+    store.share_of_reserve_left() < REFUSE_BELOW
+}
 
+impl Server {
     /// Fails if the record of a new result could take the room that most stores need for a deletion.
     pub(super) fn check_room_for_records(&self) -> Result<()> {
-        let lacking = self.mirror().servers.values().filter(|it| it.lacks_room_for_records).count();
-        let servers = self.list().clients.len();
-        if servers.saturating_sub(lacking) < majority(servers) {
+        if !self.replica().most_have_room(self.uptime()) {
             return Err(Kind::DiskFull.because(
                 "the disk is full on most servers, which keep their last room for deletions",
             ));
@@ -40,18 +39,24 @@ impl Server {
         Ok(())
     }
 
-    /// It hands over no more than its records take, since another program may be filling the disk.
+    /// Another program may be filling the disk. So it hands nothing over unless its records could be the cause, and no
+    /// more than they take.
     pub(super) async fn keep_room_for_records(&self) {
         let mut handed_bytes = 0;
         loop {
             sleep(POLL_INTERVAL).await;
-            let store = self.store.clone();
-            let is_short = move || store.share_of_reserve_left() < HAND_OVER_BELOW;
-            let (store, check) = (self.store.clone(), is_short.clone());
-            let files = run_blocking(move || Ok(check().then(|| store.list()))).await;
-            let Ok(Some(mut files)) = files else { continue };
+            let (store, records) = (self.store.clone(), self.replica().count() as u64);
+            let (most, mut failures) = (records * BYTES_PER_RECORD, 0);
+            let look = run_blocking(move || {
+                let is_short = store.share_of_reserve_left() < HAND_OVER_BELOW;
+                let is_cause = store.share_of_reserve(most, records) >= 1.0 - HAND_OVER_BELOW;
+                Ok((lacks_room(&store), (is_short && is_cause).then(|| store.list())))
+            });
+            let Ok((is_lacking, files)) = look.await else { continue };
+            self.replica().note_room(is_lacking);
+            let Some(mut files) = files else { continue };
             fastrand::shuffle(&mut files);
-            let (most, mut failures) = (self.replica().held().len() as u64 * BYTES_PER_RECORD, 0);
+            let is_short = || self.store.share_of_reserve_left() < HAND_OVER_BELOW;
             let others = self.placement().without(self.file.index());
             for file in files {
                 if handed_bytes >= most || failures >= MAX_FAILURES || !is_short() {

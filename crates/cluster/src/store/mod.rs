@@ -82,17 +82,32 @@ impl Store {
             || refused.is_some_and(|at| at.elapsed() < COUNT_AS_FULL_FOR)
     }
 
-    /// How much is still free of the reserve that files must leave, from 0 to 1. Records go on using that up. It leaves
-    /// out what an operator keeps free beyond the usual reserve.
+    /// How much is still free of the reserve that files must leave, from 0 to 1. Records go on using that up.
     pub fn share_of_reserve_left(&self) -> f64 {
         let Ok(disk) = rustix::fs::statvfs(&self.dir) else { return 1.0 };
+        let shares = self.shares_of_reserve(&disk, disk.f_bavail * disk.f_frsize, disk.f_favail);
+        shares.fold(1.0, f64::min)
+    }
+
+    /// How much of that reserve so many `bytes` in so many `files` take.
+    pub fn share_of_reserve(&self, bytes: u64, files: u64) -> f64 {
+        let Ok(disk) = rustix::fs::statvfs(&self.dir) else { return 0.0 };
+        self.shares_of_reserve(&disk, bytes, files).fold(0.0, f64::max)
+    }
+
+    /// One for the bytes and one for the inodes, if any are kept. What an operator keeps free beyond the usual does not count.
+    fn shares_of_reserve(
+        &self,
+        disk: &rustix::fs::StatVfs,
+        bytes: u64,
+        inodes: u64,
+    ) -> impl Iterator<Item = f64> {
         let usual = KEEP_FREE_BYTES.min(disk.f_blocks * disk.f_frsize / 10);
-        let bytes =
-            (disk.f_bavail * disk.f_frsize, self.keep_free_bytes.map_or(usual, |it| it.min(usual)));
-        let share = |(free, reserve): (u64, u64)| {
-            if free >= reserve { 1.0 } else { free as f64 / reserve as f64 }
-        };
-        share(bytes).min(share((disk.f_favail, inodes_to_keep_free(&disk))))
+        let kept = [
+            (bytes, usual.min(self.keep_free_bytes.unwrap_or(usual))),
+            (inodes, inodes_to_keep_free(disk)),
+        ];
+        kept.into_iter().filter(|it| it.1 > 0).map(|(amount, kept)| amount as f64 / kept as f64)
     }
 
     pub fn is_nearly_full(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use fabric_cluster::api::{Claim, GetStatus, Join, ServerStatus, WorkerStatus};
+use fabric_cluster::api::{Claim, GetStatus, Join, WorkerStatus};
 use fabric_study::BUILD;
 
 use super::folders::{UNSHARE, can_mount};
@@ -183,9 +183,6 @@ fn records_never_take_the_room_that_full_stores_need_for_a_deletion() {
         if small.len() == 1 {
             command.wait().exits(0);
         } else {
-            let is_lacking = |it: &&ServerStatus| it.lacks_room_for_records;
-            let lacking = || cluster.status().servers.iter().filter(is_lacking).count();
-            wait_for("full stores", || (lacking() == 3).then_some(()));
             cluster.wait_for_log("worker-1", "last room for deletions");
             cluster.call(&format!("sweeps cancel {sweep}")).exits(0);
         }
