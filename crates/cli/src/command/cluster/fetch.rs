@@ -44,13 +44,8 @@ pub fn fetch(remote: &Remote, records: &[RunRecord], sweep: Option<&Sweep>, out:
     let (wanted, mut last_error) = (Vec::from_iter(done.iter().map(place)), None);
 
     // Folders that are there already come first, so that a refusal of one changes nothing.
-    let is_there = Vec::from_iter(wanted.iter().map(|(_, dir)| dir.symlink_metadata().is_ok()));
-    let those = |are_there| {
-        Vec::from_iter(
-            wanted.iter().zip(&is_there).filter(|it| *it.1 == are_there).map(|it| it.0.clone()),
-        )
-    };
-    let (old, absent) = (those(true), those(false));
+    let (old, absent): (Vec<_>, Vec<_>) =
+        wanted.iter().cloned().partition(|(_, dir)| dir.symlink_metadata().is_ok());
     let mut checked = remote.wait(remote.client.fetch_available(&old))?.into_iter();
 
     let new = Vec::from_iter(absent.iter().map(|(_, dir)| dir.as_path()));
@@ -73,12 +68,11 @@ pub fn fetch(remote: &Remote, records: &[RunRecord], sweep: Option<&Sweep>, out:
     }
 
     let mut fetched = fetched?.into_iter();
-    let fetched =
-        is_there.iter().filter_map(|&it| if it { checked.next() } else { fetched.next() });
     let has_auto_seeds = !is_crowded && outline.as_ref().is_some_and(|it| it.has_auto_seeds);
     let new = HashSet::<_>::from_iter(new);
-    for (run, fetched) in done.iter().zip(fetched) {
-        match fetched {
+    for (run, (_, dir)) in done.iter().zip(&wanted) {
+        let fetches = if new.contains(dir.as_path()) { &mut fetched } else { &mut checked };
+        match fetches.next().expect("each run has an outcome") {
             Ok(mut run) => {
                 // A run that was in the folder already may have been asked for in another way.
                 if has_auto_seeds && new.contains(run.dir.as_path()) {
