@@ -85,7 +85,10 @@ pub fn compare<'a, 'b>(
     options: &Options,
 ) -> Result<Compared> {
     let operands = [before.into(), after.into()];
-    let outputs = options.out.as_deref().map(|dir| Outputs::new(dir, "compare"));
+    let outputs = options
+        .out
+        .as_deref()
+        .map(|dir| Outputs::new(dir, "compare").by_build(fabric_study::BUILD));
     outputs.as_ref().map(|it| it.check(&[PAGE, JSON])).transpose()?;
     let mut notes = Vec::new();
     let is_run = |side: usize| matches!(operands[side], Operand::Scenario(_));
