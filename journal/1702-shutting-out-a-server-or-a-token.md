@@ -39,6 +39,8 @@ The question's bearer token is derived from the hash in the servers' files, so i
 The first draft ignored the word of a server that most of the file's servers had revoked. With a file of three of which two are removed, those two could then outvote the last and be sent the token.
 So a word is ignored only if it comes without the key, and one with the key has revoked its speaker. A removed server that has its disk can thus make an old `cluster.toml` useless, but gets no token while another answers.
 
+A server that is sent no token cannot say why it waits, which an existing test needed whenever that server had yet to learn the key. So its answer to the question has the reason, and the client's error repeats it.
+
 ## What is left
 
 - Whoever has used a server's file before its removal had everything, and could have added a server or an authority. Only new keys undo that.

@@ -47,6 +47,8 @@ pub(crate) struct Revoked {
     pub proof: Option<Hash>,
     /// Whether it has caught up, and so knows of every removal.
     pub is_caught_up: bool,
+    /// Why it has no quorum, if it has none. A caller that sends it no token could not learn that otherwise.
+    pub trouble: Option<String>,
 }
 
 impl Call for ListRevoked {
@@ -75,18 +77,26 @@ impl Round {
     ///
     /// A removed server may say anything. So the word of one that has no key does not count if one with the key has
     /// revoked it. It may also be the only one to answer, so that takes the key too.
-    fn check(&self, serial: &Serial) -> Result<(), &'static str> {
+    fn check(&self, serial: &Serial) -> Result<(), String> {
         let revokes = |word: &Word, serial: &Serial| word.revoked.serials.contains(serial);
         let counts = |word: &&Word| {
             word.has_key || !self.words.iter().any(|it| it.has_key && revokes(it, &word.serial))
         };
         let has_key = self.words.iter().any(|it| it.serial == *serial && it.has_key);
         if self.words.iter().filter(counts).any(|word| revokes(word, serial)) {
-            Err("another server says that its certificate is revoked, so get the new cluster.toml")
+            Err("another server says that its certificate is revoked, so get the new cluster.toml"
+                .into())
         } else if has_key || self.words.len() >= majority(self.servers) {
             Ok(())
         } else {
-            Err("too few servers answer to show that this one has not been removed")
+            let own = self.words.iter().find(|it| it.serial == *serial);
+            let trouble = own.and_then(|it| it.revoked.trouble.as_ref());
+            let says =
+                trouble.map(|it| format!(", and it says: {}", it.replace(char::is_control, " ")));
+            Err(format!(
+                "too few servers answer to show that this one has not been removed{}",
+                says.unwrap_or_default()
+            ))
         }
     }
 }
@@ -99,7 +109,7 @@ struct Vetter {
 
 impl Vetter {
     /// Connections that are made together share a round.
-    async fn check(&self, serial: &Serial) -> Result<(), &'static str> {
+    async fn check(&self, serial: &Serial) -> Result<(), String> {
         let (connected, mut last) = (Instant::now(), self.last.lock().await);
         if last.as_ref().is_none_or(|round| round.ended < connected) {
             *last = Some(self.ask_all().await);

@@ -125,7 +125,13 @@ impl Server {
         let proof =
             self.hand_over_key().zip(self.file.serial()).map(|(key, own)| key.answer(nonce, &own));
         let serials = self.refused(false);
-        Ok(Revoked { serials, proof, is_caught_up: self.replica().standing().is_caught_up })
+        let trouble = self.check_health().err().map(|error| error.message);
+        Ok(Revoked {
+            serials,
+            proof,
+            trouble,
+            is_caught_up: self.replica().standing().is_caught_up,
+        })
     }
 }
 
