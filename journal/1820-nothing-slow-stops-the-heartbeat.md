@@ -36,6 +36,12 @@ These are single runs of the bugs' scripts, on a machine whose load was over twi
 | A switch restarts after 3 million messages | No link after 75 s | A message is delivered after 4 s |
 | Syncs of 2.5 s at one NIC, 163 messages in 55 s | 0 delivered, 50 failed | 95 delivered, 0 failed |
 
+One more run looked for the next limit. It had 256 hosts and 20 switches on two machines' addresses with TLS, all of this machine's busy cores, a background load, and the clients of `scripts/chaos load` on every host.
+A leaf and a spine were killed, and the leaf's disk emptied. One machine was paused for 12 s, and later killed. Then both were taken down and up, and that `up` took 6 s.
+All 91,483 messages were delivered once and in order. They waited 0.27 s at the median, 3.4 s at the 99th percentile and 15 s at most. `check` found all four promises kept in the joint record.
+
+Kestrel's 2,048 hosts were not run, nor was a real partition or power loss at this size. After a restart of all of them, the calls between hosts are 64 times as many as here.
+
 ## What waiting costs
 
 The fabric waits for a busy node for up to a minute, where it gave one up after 2 s. A load runs at the speed of the slowest disk of its hosts. Each node has one more thread, which wakes eight times in a silence.

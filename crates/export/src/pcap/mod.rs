@@ -11,7 +11,7 @@ use fabric_model::tap::CapturedFrame;
 use fabric_model::topology::DirectedLink;
 use fabric_model::units::{Duration, Time};
 use fabric_model::{Experiment, Fabric};
-use fabric_records::{PortRow, Run};
+use fabric_records::{PortRow, Run, Summary};
 use fabric_scenario::Loader;
 use pcap_file::pcap::{PcapHeader, PcapWriter, RawPcapPacket};
 use pcap_file::{Endianness, PcapError, TsResolution};
@@ -40,7 +40,18 @@ type PortKey = (NodeId, PortId);
 impl Capture {
     /// Writes what the port sent and received. If the replay then turns out not to be the same run,
     /// that is an error, and `out` must be thrown away.
-    pub fn write(&self, run: &Run, mut out: impl Write) -> Result<(), Error> {
+    pub fn write(&self, run: &Run, out: impl Write) -> Result<(), Error> {
+        match self.replay(run, out) {
+            Err(Error::Diverged(_)) if run.summary.reason.as_deref() == Some(Summary::LIVE) => {
+                let problem = "a capture replays the scenario, which has neither this live fabric's clients \
+                               nor its real faults; capture a `run` of the record's scenario.toml instead";
+                Err(Error::Refused(problem.to_owned()))
+            }
+            written => written,
+        }
+    }
+
+    fn replay(&self, run: &Run, mut out: impl Write) -> Result<(), Error> {
         if !run.summary.basis().is_packet() {
             let problem = "this run did not simulate every packet; run it with `--engine packet`";
             return Err(Error::Refused(problem.to_owned()));

@@ -146,8 +146,9 @@ pub(super) struct Socket {
     /// What waits for the next flush, and how many bytes the last one left in the channel.
     queued: Vec<u8>,
     unsent_bytes: usize,
-    /// How much of those may be outcomes, of which a new connection is sent any number at once.
-    outcome_bytes: usize,
+    /// How much of those may be outcomes or frames. A new connection is sent any number of outcomes at once,
+    /// and one step has as many frames as a long cable holds. The clocks bound both.
+    bulk_bytes: usize,
     pub is_trusted: bool,
     /// When it was opened or, once trusted, last heard from, by the node's waking time.
     pub heard_at: WallTime,
@@ -167,7 +168,7 @@ impl Socket {
             taken: 0,
             queued: Vec::new(),
             unsent_bytes: 0,
-            outcome_bytes: 0,
+            bulk_bytes: 0,
             is_trusted: false,
             heard_at: uptime,
         })
@@ -259,8 +260,8 @@ impl Socket {
     /// Queues a message for the next flush.
     pub fn put(&mut self, message: &Message) {
         let bytes = message.encode();
-        if matches!(message, Message::Outcomes { .. }) {
-            self.outcome_bytes += bytes.len();
+        if matches!(message, Message::Outcomes { .. } | Message::Frame(_)) {
+            self.bulk_bytes += bytes.len();
         }
         self.queued.extend(bytes);
     }
@@ -268,8 +269,8 @@ impl Socket {
     /// Sends as much as the system will take.
     pub fn flush(&mut self) -> io::Result<()> {
         self.unsent_bytes = self.channel.send(&std::mem::take(&mut self.queued))?;
-        self.outcome_bytes = self.outcome_bytes.min(self.unsent_bytes);
-        if self.unsent_bytes - self.outcome_bytes > MAX_MESSAGE_BYTES * 64 {
+        self.bulk_bytes = self.bulk_bytes.min(self.unsent_bytes);
+        if self.unsent_bytes - self.bulk_bytes > MAX_MESSAGE_BYTES * 64 {
             return Err(protocol_error("it does not read what it is sent"));
         }
         Ok(())
@@ -290,5 +291,27 @@ impl PartialEq for Proof {
     /// Hashes compare in constant time.
     fn eq(&self, other: &Self) -> bool {
         blake3::Hash::from(self.0) == blake3::Hash::from(other.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn a_neighbour_may_be_behind_with_any_number_of_frames_but_not_with_other_messages() {
+        // A PFC frame for the first port of the first node, at time zero.
+        let frame = postcard::from_bytes(&[0, 0, 0, 1, 0, 0]).unwrap();
+        for (message, is_borne) in [(Message::Frame(frame), true), (Message::Pong(u64::MAX), false)]
+        {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            let mut socket = Socket::new(stream, WallTime::ZERO).unwrap();
+            (0..100 * MAX_MESSAGE_BYTES / message.encode().len())
+                .for_each(|_| socket.put(&message));
+            assert_eq!(socket.flush().is_ok(), is_borne);
+        }
     }
 }

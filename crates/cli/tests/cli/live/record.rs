@@ -138,3 +138,13 @@ fn a_disk_that_is_lost_or_rolled_back_takes_no_drop_out_of_the_record() {
     live.call("down").exits(0);
     live.test_dir.call("check machine-0/record-before-upgrade").exits(1);
 }
+
+#[test]
+fn a_capture_of_a_fabric_with_clients_is_refused_without_blaming_the_build() {
+    let load = "[[reads]]\nservers = '1'\nclients = '3'\nbytes = '1kB'\n";
+    let live = Live::up(&format!("{TWO_RACKS}{load}"), "");
+    live.deliver((0, 2), 0..1);
+    live.call("down").exits(0);
+    let export = live.test_dir.call("export machine-0/record pcap --port 0 --out capture.pcap");
+    export.exits(2).complains("neither this live fabric's clients");
+}
