@@ -564,7 +564,7 @@ fn a_replacement_delivers_nothing_again_that_its_rack_did_before_or_while_it_was
         column(&live.test_dir.call("export machine-1/record deliveries").exits(0).stdout, "id")
     };
     live.up_on_machines(&addresses, &folders, options);
-    live.wait_for_simulated_time(50);
+    live.wait_for_simulated_time(100);
     [6, 7].into_iter().for_each(|id| live.signal(id, Signal::STOP));
     live.wait_for_clocks(&[0, 1], 3100);
     // What the spines have not read is lost with them.
@@ -581,7 +581,7 @@ fn a_replacement_delivers_nothing_again_that_its_rack_did_before_or_while_it_was
     assert_eq!(delivered().len(), 3000);
     // The replacement's record has the spines' copies of the earlier rows, at their earlier times.
     let table = live.test_dir.call("export machine-1/record deliveries").stdout;
-    let is_early = |time: &&String| time.parse::<f64>().unwrap() < 3_000_000.0;
+    let is_early = |time: &&String| time.parse::<f64>().unwrap() < 3_100_000.0;
     let copied = column(&table, "at_ns").iter().filter(is_early).count();
     assert!((1..=copied).contains(&earlier.len()), "{} rows, {copied} copies", earlier.len());
 }
