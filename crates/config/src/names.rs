@@ -1,5 +1,7 @@
 //! What real configuration calls a fabric's devices and ports.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use fabric_model::ids::{NodeId, PortId};
 use fabric_model::topology::{NodeName, Topology};
 use fabric_model::units::Rate;
@@ -22,37 +24,96 @@ pub fn device(topology: &Topology, node: NodeId) -> String {
     }
 }
 
-/// Returns the name of a `port` of `node`, which is unique within its [`device`].
+/// The name of every port in the files for one operating system. Each is unique within its [`device`].
 ///
-/// A plain host has `eth0`, `eth1` and so on. A GPU server has `nic0`, `nic1` and so on, or `nic0p0`
-/// and `nic0p1` for a NIC with several ports. A switch's ports keep the names that the scenario gives them, if
-/// all have names of this `style`.
-pub fn port(topology: &Topology, node: NodeId, port: PortId, style: PortStyle) -> String {
-    let (ports, index) = (topology.ports(node), port.index());
-    match topology.name(node) {
-        NodeName::Nic(_, nic) | NodeName::GivenNic(_, nic) if ports.len() == 1 => {
-            format!("nic{nic}")
+/// A port keeps the name that the scenario gives it, unless it is a switch's and that system has no such names.
+/// Any other gets the first name of the usual form that is free.
+#[derive(Debug)]
+pub struct PortNames(Vec<Vec<String>>);
+
+impl PortNames {
+    /// Names the ports of `topology` in this `style`.
+    pub fn of(topology: &Topology, style: PortStyle) -> Self {
+        let mut taken = BTreeMap::<_, BTreeSet<String>>::new();
+        for node in topology.nodes() {
+            let given = topology.port_ids(node).filter_map(|it| topology.given_port_name(node, it));
+            taken.entry(device(topology, node)).or_default().extend(given.map(str::to_owned));
         }
-        NodeName::Nic(_, nic) | NodeName::GivenNic(_, nic) => format!("nic{nic}p{index}"),
-        NodeName::Gpu(_, gpu) | NodeName::GivenGpu(_, gpu) => format!("gpu{gpu}p{index}"),
-        _ if topology.is_host(node) => format!("eth{index}"),
-        _ if has_given_names(topology, node, style) => topology.port_name(node, port),
-        _ => match style {
-            PortStyle::Cumulus => format!("swp{}", port.number()),
-            PortStyle::Sonic => {
-                // Cages for up to 200 Gb/s have four lanes, and those for faster ports have eight.
-                let is_fast = ports.iter().any(|it| it.cable.rate > Rate::from_gbps(200.0));
-                format!("Ethernet{}", index * if is_fast { 8 } else { 4 })
-            }
-        },
+        // Two NICs of a server may have been given the same name, and only the first can keep it.
+        let mut kept = BTreeSet::new();
+        let of_node = |node| {
+            let (device, usual) = (device(topology, node), usual_names(topology, node, style));
+            let (taken, mut next) = (taken.get_mut(&device).expect("it was added"), 0);
+            let name = |port: PortId| {
+                let given = topology.given_port_name(node, port);
+                let given = given.filter(|it| topology.is_host(node) || style.has(it));
+                if let Some(name) = given.filter(|&it| kept.insert((device.clone(), it))) {
+                    return name.to_owned();
+                }
+                let mut candidates = (next.max(port.index())..).map(|it| (it, usual(it)));
+                let (index, name) =
+                    candidates.find(|it| taken.insert(it.1.clone())).expect("they never end");
+                next = index + 1;
+                name
+            };
+            topology.port_ids(node).map(name).collect()
+        };
+        Self(topology.nodes().map(of_node).collect())
+    }
+
+    /// Returns the name of a `port` of `node`.
+    pub fn at(&self, node: NodeId, port: PortId) -> &str {
+        &self.0[node.index()][port.index()]
+    }
+
+    /// Returns these names, but with those that the scenario gives the ports of switches, whatever their form.
+    pub fn with_given(&self, topology: &Topology) -> Self {
+        let of_node = |node| {
+            let given =
+                |port| topology.given_port_name(node, port).filter(|_| !topology.is_host(node));
+            topology
+                .port_ids(node)
+                .map(|it| given(it).unwrap_or(self.at(node, it)).to_owned())
+                .collect()
+        };
+        Self(topology.nodes().map(of_node).collect())
     }
 }
 
-fn has_given_names(topology: &Topology, switch: NodeId, style: PortStyle) -> bool {
-    let prefix = match style {
-        PortStyle::Sonic => "Ethernet",
-        PortStyle::Cumulus => "swp",
-    };
-    let mut names = topology.port_ids(switch).map(|port| topology.given_port_name(switch, port));
-    names.all(|name| name.is_some_and(|it| it.starts_with(prefix)))
+impl PortStyle {
+    /// Returns whether a switch's port can have this `name`. A name such as `etp5` or `Ethernet5/1` is only an alias
+    /// in SONiC, by which no table is keyed.
+    fn has(self, name: &str) -> bool {
+        match self {
+            Self::Sonic => name.starts_with("Ethernet") && !name.contains('/'),
+            Self::Cumulus => name.starts_with("swp"),
+        }
+    }
+}
+
+/// Returns what the port of `node` with some index is called if the scenario does not say.
+///
+/// A plain host has `eth0`, `eth1` and so on. A GPU server has `nic0`, `nic1` and so on, or `nic0p0`
+/// and `nic0p1` for a NIC with several ports.
+fn usual_names(topology: &Topology, node: NodeId, style: PortStyle) -> impl Fn(usize) -> String {
+    let (ports, part, is_host) =
+        (topology.ports(node), part(topology, node), topology.is_host(node));
+    // Cages for up to 200 Gb/s have four lanes, and those for faster ports have eight.
+    let lanes = if ports.iter().any(|it| it.cable.rate > Rate::from_gbps(200.0)) { 8 } else { 4 };
+    move |index| match (part, style) {
+        (Some(("nic", nic)), _) if ports.len() == 1 && index == 0 => format!("nic{nic}"),
+        (Some((kind, number)), _) => format!("{kind}{number}p{index}"),
+        _ if is_host => format!("eth{index}"),
+        (_, PortStyle::Cumulus) => format!("swp{}", index + 1),
+        (_, PortStyle::Sonic) => format!("Ethernet{}", index * lanes),
+    }
+}
+
+/// Returns whether `node` is a "nic" of a server or a "gpu" without one, and its number there.
+pub fn part(topology: &Topology, node: NodeId) -> Option<(&'static str, u32)> {
+    match topology.name(node) {
+        NodeName::Nic(_, nic) | NodeName::GivenNic(_, nic) => Some(("nic", nic)),
+        NodeName::Gpu(_, gpu) | NodeName::GivenGpu(_, gpu) => Some(("gpu", gpu)),
+        _ => None,
+    }
 }

@@ -25,6 +25,13 @@ pub type Overrides = Vec<(String, String)>;
 /// The powers of two that both SONiC's `dynamic_th` and NVUE's `shared-alpha` can give.
 const ALPHA_EXPONENTS: RangeInclusive<f64> = -7.0..=6.0;
 
+/// The times that SONiC's watchdog takes, in ms.
+pub(crate) const DETECTION_MILLIS: RangeInclusive<u64> = 100..=5_000;
+pub(crate) const RESTORATION_MILLIS: RangeInclusive<u64> = 100..=60_000;
+
+/// SONiC reads a marking threshold as a signed number of 32 bits.
+const MAX_MARKING_DEPTH: Bytes = Bytes(i32::MAX as u64);
+
 /// The unit of a QP's retransmission timeout, which the verbs API multiplies by a power of two.
 const TIMEOUT_UNIT: Duration = Duration::from_nanos(4096);
 const POWER_OF_TWO: &str = "a QP's timeout is 4.096 µs times a power of two";
@@ -136,16 +143,17 @@ impl Roundings {
         let watchdog = &fabric.settings.watchdog;
         if watchdog.is_timed() {
             let timers = [
-                ("watchdog.detection_time", watchdog.detection(), 5_000),
-                ("watchdog.restoration_time", watchdog.restoration(), 60_000),
+                ("watchdog.detection_time", watchdog.detection(), DETECTION_MILLIS),
+                ("watchdog.restoration_time", watchdog.restoration(), RESTORATION_MILLIS),
             ];
-            for (key, time, most) in timers {
+            for (key, time, allowed) in timers {
+                let (least, most) = allowed.into_inner();
                 let millis = time.ratio(Duration::from_millis(1)).round() as u64;
-                let reason = format!("SONiC's watchdog counts whole ms from 100 to {most}");
+                let reason = format!("SONiC's watchdog counts whole ms from {least} to {most}");
                 roundings.change(
                     key,
                     time,
-                    Duration::from_millis(millis.clamp(100, most)),
+                    Duration::from_millis(millis.clamp(least, most)),
                     &reason,
                 );
             }
@@ -226,16 +234,24 @@ impl Roundings {
             ),
             None => (switch.cell, whole_cells(switch)),
         };
-        for ecn in &switches.ecn {
+        let deepest = step * (MAX_MARKING_DEPTH.0 / step.0);
+        let nearest = |depth| nearest_multiple(depth, step).min(deepest);
+        let limit = format!("SONiC reads no threshold above {MAX_MARKING_DEPTH}");
+        for ecn in switches.ecn.iter().filter(|&it| !is_marking_off(it, switch)) {
             let table = match switches.ecn[..] {
                 [_] => format!("{table}.ecn"),
                 _ => format!("{table}.ecn.by_rate.{}", EcnSettings::key_for(ecn.rate)),
             };
             let depths = [("kmin", ecn.kmin), ("kmax", ecn.kmax)];
-            if depths.iter().any(|&(_, depth)| nearest_multiple(depth, step) != depth) {
+            if depths.iter().any(|&(_, depth)| nearest(depth) != depth) {
                 for (name, depth) in depths {
-                    let (key, rounded) = (format!("{table}.{name}"), nearest_multiple(depth, step));
-                    self.change(&key, depth, rounded, &reason);
+                    let (key, rounded) = (format!("{table}.{name}"), nearest(depth));
+                    self.change(
+                        &key,
+                        depth,
+                        rounded,
+                        if depth > deepest { &limit } else { &reason },
+                    );
                     // A threshold that is unset may follow the other one, so both must be given.
                     if rounded == depth {
                         self.overrides.push((key, depth.to_string()));
@@ -405,6 +421,12 @@ fn nearest_timeout(rto: Duration, nic: &NicSettings) -> Duration {
 /// Returns the `timeout` of the verbs API that is nearest to `rto`.
 pub(crate) fn timeout_exponent(rto: Duration) -> u32 {
     rto.ratio(TIMEOUT_UNIT).log2().round().clamp(1.0, 31.0) as u32
+}
+
+/// Returns whether the thresholds of `ecn` stand for no marking: no queue of the `switch` reaches them, and no real
+/// switch takes them.
+pub(crate) fn is_marking_off(ecn: &PortEcn, switch: &SwitchSettings) -> bool {
+    ecn.kmin > MAX_MARKING_DEPTH && ecn.kmin >= switch.buffer
 }
 
 /// Returns whether the scenario names one of NVIDIA's switch chips.

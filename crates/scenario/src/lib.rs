@@ -44,6 +44,7 @@ mod source;
 mod suggestions;
 mod token;
 mod topology;
+mod user_table;
 mod variant;
 mod warnings;
 
@@ -64,3 +65,5 @@ pub use scenario::{Resolved, Scenario};
 pub use schema::{all_keys, schema, settings_reference};
 pub use seed_count::SeedCount;
 pub use shipped::Shipped;
+pub use topology::Gpu;
+pub use user_table::{TableRow, has_columns, read_table};

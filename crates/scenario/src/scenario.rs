@@ -56,6 +56,11 @@ pub struct Resolved {
 }
 
 impl Scenario {
+    /// Returns the kind of GPU that `[servers]` has, if there is such a table.
+    pub fn gpu(&self) -> Option<crate::Gpu> {
+        self.file.servers.as_ref().map(|it| it.gpu)
+    }
+
     /// Reads every input, and checks it under every chosen scheme.
     pub fn load(request: &Request) -> Result<Self, Error> {
         Loader::default().load(request)

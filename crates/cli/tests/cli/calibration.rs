@@ -394,3 +394,49 @@ fn a_slow_nic_does_not_count_as_latency_too() {
         assert!((fitted / time - 1.0).abs() < 0.02, "{found}");
     }
 }
+
+/// Calibrates two servers with four NICs of 400 Gb/s to a ring of 128 MiB that follows a `command`.
+fn calibrated_to_ring(command: &str, busbw: f64) -> Value {
+    let rack = "schemes = ['dcqcn']\nservers = { count = 2, nics = 4 }\n\
+                topology = { kind = 'rail-optimised', rate = '400Gbps' }\n";
+    let (test_dir, bytes) = (TestDir::with_scenario(rack), 1u64 << 27);
+    let micros = 120.0 + bytes as f64 * 1.875 / busbw / 1e3;
+    let algbw = bytes as f64 / micros / 1e3;
+    let row = format!(
+        "{bytes} {} float sum -1 {micros:.1} {algbw:.2} {:.2} 0\n",
+        bytes / 4,
+        algbw * 1.875
+    );
+    test_dir.write("x.log", format!("{command}\n{}{row}", log_of_servers(2, &[])));
+    calibrated(&test_dir, "x.log")
+}
+
+#[test]
+fn a_ring_that_the_command_forces_is_simulated_as_a_ring() {
+    let command = "$ mpirun -x NCCL_ALGO=Ring ./all_reduce_perf -b 128M";
+    let efficiency = |busbw| {
+        let settings = calibrated_to_ring(command, busbw)["settings"].clone();
+        let mut settings = settings.as_array().unwrap().iter();
+        settings
+            .find_map(|it| it.as_str()?.strip_prefix("nic.efficiency=")?.parse().ok())
+            .unwrap_or(1.0)
+    };
+    let [healthy, slow]: [f64; 2] = [194.0, 120.0].map(efficiency);
+    assert!(healthy > 0.9 && (0.55..0.7).contains(&slow), "{healthy} {slow}");
+}
+
+#[test]
+fn no_rate_is_fitted_to_a_test_that_cannot_be_repeated() {
+    for (variable, words) in [
+        ("A=1", "nearer to that of a ring"),
+        ("NCCL_ALGO=$algo", "does not show which NCCL_ALGO"),
+        ("NCCL_ALGO=NVLSTree", "ran with NCCL_ALGO=NVLSTree"),
+        ("NCCL_ALGO=Ring -x NCCL_IB_HCA=mlx5_0,mlx5_1", "ran with NCCL_IB_HCA"),
+        ("NCCL_ALGO=Ring -x NCCL_P2P_DISABLE=1", "ran with NCCL_P2P_DISABLE"),
+    ] {
+        let found =
+            calibrated_to_ring(&format!("$ mpirun -x {variable} ./all_reduce_perf -b 128M"), 150.0);
+        assert_eq!(found["settings"], serde_json::json!([]), "{variable}");
+        assert!(found["notes"].to_string().contains(words), "{variable}: {found}");
+    }
+}

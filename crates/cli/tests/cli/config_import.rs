@@ -12,7 +12,7 @@ use crate::side_by_side::check_seeds;
 
 const FORMATS: [Format; 3] = [Format::Sonic, Format::Mlxconfig, Format::Nccl];
 
-fn pick<'a>(rng: &mut Rng, choices: &[&'a str]) -> &'a str {
+pub fn pick<'a>(rng: &mut Rng, choices: &[&'a str]) -> &'a str {
     choices[rng.usize(..choices.len())]
 }
 
@@ -123,7 +123,7 @@ fn load(has_servers: bool, priority: u8) -> String {
 
 /// Returns the assignments that restore what the export says that it cannot express. It does not say so of
 /// `switch.headroom` or any other setting that it writes, so those must come back by themselves.
-fn inexpressible(test_dir: &TestDir, scheme: &str) -> Vec<String> {
+pub fn inexpressible(test_dir: &TestDir, scheme: &str) -> Vec<String> {
     let request =
         Request { scenario: Some(test_dir.path("files/rounded.toml")), ..Request::default() };
     let export = Export::new(scheme, |_| Scenario::load(&request).map(Box::new)).unwrap();
@@ -140,7 +140,7 @@ fn inexpressible(test_dir: &TestDir, scheme: &str) -> Vec<String> {
 }
 
 /// Replaces the example load of the scenario `name` by `load`.
-fn replace_load(test_dir: &TestDir, name: &str, load: &str) {
+pub fn replace_load(test_dir: &TestDir, name: &str, load: &str) {
     let text = std::fs::read_to_string(test_dir.path(name)).unwrap();
     let (settings, rest) = text.split_once("[[reads]]").unwrap();
     test_dir.write(name, format!("{settings}{load}{}", &rest[rest.find("[topology]").unwrap()..]));

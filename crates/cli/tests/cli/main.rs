@@ -22,6 +22,7 @@ mod condensed;
 mod condensed_commands;
 mod config_export;
 mod config_import;
+mod config_names;
 mod counters;
 mod damaged_runs;
 mod describe;

@@ -8,8 +8,8 @@ use fabric_model::topology::{LinkProperties, Tier, Topology};
 use itertools::Itertools;
 
 use super::{Export, File, Format, ports};
-use crate::import::{suggests_server, suggests_storage};
-use crate::names::{self, PortStyle};
+use crate::import::{suggests_nic, suggests_server, suggests_storage};
+use crate::names::{self, PortNames};
 
 /// A cable, by the node and the port at each end.
 type Cable = ([(NodeId, PortId); 2], LinkProperties);
@@ -17,13 +17,14 @@ type Cable = ([(NodeId, PortId); 2], LinkProperties);
 pub(super) fn files(export: &Export, formats: &[Format]) -> Vec<File> {
     let fabric = &export.experiment.fabric;
     let cables = cables(&fabric.topology);
-    let mut files = vec![switch_list(fabric), cable_list(&fabric.topology, &cables)];
+    let given = export.sonic_ports.with_given(&fabric.topology);
+    let mut files = vec![switch_list(fabric), cable_list(export, &cables, &given)];
     if formats != [Format::Nvue] {
-        files.push(File::of_lines("topology.dot", &graph(fabric, &cables, PortStyle::Sonic)));
+        files.push(File::of_lines("topology.dot", &graph(export, &cables, &given)));
     }
     if formats.contains(&Format::Nvue) {
         files
-            .push(File::of_lines("nvue/topology.dot", &graph(fabric, &cables, PortStyle::Cumulus)));
+            .push(File::of_lines("nvue/topology.dot", &graph(export, &cables, &export.nvue_ports)));
     }
     files
 }
@@ -95,53 +96,81 @@ fn switch_list(fabric: &Fabric) -> File {
     csv("switches.csv", header, ports::switches(fabric).map(row))
 }
 
-fn cable_list(topology: &Topology, cables: &[Cable]) -> File {
-    let row = |&([(a, a_port), (b, b_port)], cable): &Cable| {
+/// Returns the part of a server, such as `nic-3`, that has a `port` of `node`, if the scenario names that port. A name
+/// that the export has made up shows the part itself.
+fn part_at(topology: &Topology, (node, port): (NodeId, PortId)) -> Option<String> {
+    topology.given_port_name(node, port)?;
+    names::part(topology, node).map(|(kind, number)| format!("{kind}-{number}"))
+}
+
+fn cable_list(export: &Export, cables: &[Cable], given: &PortNames) -> File {
+    let topology = &export.experiment.fabric.topology;
+    let row = |&([a, b], cable): &Cable| {
+        let name = |names: &PortNames, (node, port)| names.at(node, port).to_owned();
         [
-            names::device(topology, a),
-            names::port(topology, a, a_port, PortStyle::Sonic),
-            names::device(topology, b),
-            names::port(topology, b, b_port, PortStyle::Sonic),
+            names::device(topology, a.0),
+            name(given, a),
+            names::device(topology, b.0),
+            name(given, b),
             cable.rate.to_string(),
             ports::metres(cable).to_string(),
             cable.delay.to_string(),
-            names::port(topology, a, a_port, PortStyle::Cumulus),
-            names::port(topology, b, b_port, PortStyle::Cumulus),
+            name(&export.nvue_ports, a),
+            name(&export.nvue_ports, b),
+            name(&export.sonic_ports, a),
+            name(&export.sonic_ports, b),
+            part_at(topology, a).unwrap_or_default(),
+            part_at(topology, b).unwrap_or_default(),
         ]
     };
-    let header =
-        ["a", "a_port", "b", "b_port", "rate", "metres", "delay", "a_port_nvue", "b_port_nvue"];
+    let header = [
+        "a",
+        "a_port",
+        "b",
+        "b_port",
+        "rate",
+        "metres",
+        "delay",
+        "a_port_nvue",
+        "b_port_nvue",
+        "a_port_sonic",
+        "b_port_sonic",
+        "a_node",
+        "b_node",
+    ];
     csv("cables.csv", header, cables.iter().map(row))
 }
 
 /// Returns the lines of a `topology.dot`. The attributes say what no switch's configuration does: which
 /// devices are hosts, what was assumed of their hardware, and each cable's exact delay.
-fn graph(fabric: &Fabric, cables: &[Cable], style: PortStyle) -> Vec<String> {
-    let topology = &fabric.topology;
+fn graph(export: &Export, cables: &[Cable], ports: &PortNames) -> Vec<String> {
+    let topology = &export.experiment.fabric.topology;
     let mut lines = vec!["graph fabric {".to_owned()];
     let declare = |node| {
         let (name, role) = (names::device(topology, node), role(topology.tier(node)));
         let attributes =
-            hardware(fabric, node).into_iter().map(|(key, it)| format!(r#", {key}="{it}""#));
+            hardware(export, node).into_iter().map(|(key, it)| format!(r#", {key}="{it}""#));
         format!(r#"    "{name}" [function="{role}"{}];"#, String::from_iter(attributes))
     };
     lines.extend(topology.nodes().map(declare).unique());
     for (ends, LinkProperties { rate, delay, .. }) in cables {
         let [a, b] = ends.map(|(node, port)| {
-            format!(
-                r#""{}":"{}""#,
-                names::device(topology, node),
-                names::port(topology, node, port, style)
-            )
+            format!(r#""{}":"{}""#, names::device(topology, node), ports.at(node, port))
         });
-        lines.push(format!(r#"    {a} -- {b} [rate="{rate}", delay="{delay}"];"#));
+        let parts = ["a", "b"].into_iter().zip(*ends);
+        let parts = parts.filter_map(|(key, end)| {
+            Some(format!(r#", {key}_node="{}""#, part_at(topology, end)?))
+        });
+        let parts = String::from_iter(parts);
+        lines.push(format!(r#"    {a} -- {b} [rate="{rate}", delay="{delay}"{parts}];"#));
     }
     lines.push("}".to_owned());
     lines
 }
 
 /// Returns what was assumed of the switch or the GPU server that `node` is or belongs to.
-fn hardware(fabric: &Fabric, node: NodeId) -> Vec<(&'static str, String)> {
+fn hardware(export: &Export, node: NodeId) -> Vec<(&'static str, String)> {
+    let fabric = &export.experiment.fabric;
     let (topology, switch) = (&fabric.topology, fabric.switch_settings(node));
     let mut all = Vec::new();
     if !topology.is_host(node) {
@@ -153,6 +182,7 @@ fn hardware(fabric: &Fabric, node: NodeId) -> Vec<(&'static str, String)> {
     } else if let Some(server) = topology.server_of(node) {
         // Only the last domain can be smaller than the others.
         let domain = topology.domains().next().map_or(1, |it| topology.hosts_of_domain(it).len());
+        all.extend(export.gpu.map(|gpu| ("gpu", gpu.name())));
         all.push(("gpus", topology.hosts_of(server).len().to_string()));
         all.push(("domain", domain.to_string()));
         let mut limits = topology.hosts_of(server).iter().filter_map(|&it| topology.pcie_limit(it));
@@ -166,7 +196,9 @@ fn hardware(fabric: &Fabric, node: NodeId) -> Vec<(&'static str, String)> {
         if is_storage != suggests_storage(&name) {
             all.push(("storage", is_storage.to_string()));
         }
-        if !is_storage && suggests_server(&name, topology.ports(node).len()) {
+        let has_nic =
+            topology.port_ids(node).any(|it| suggests_nic(export.sonic_ports.at(node, it)));
+        if !is_storage && (has_nic || suggests_server(&name, topology.ports(node).len())) {
             all.push(("server", false.to_string()));
         }
     }

@@ -19,10 +19,11 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use fabric_model::Experiment;
-use fabric_scenario::{Error, Resolved, Scenario};
+use fabric_scenario::{Error, Gpu, Resolved, Scenario};
 
 pub use coverage::{Account, Fate, Gap, Omission, accounts, omissions};
 
+use crate::names::{PortNames, PortStyle};
 use crate::rounding::{Overrides, Rounding, Roundings};
 
 /// A kind of configuration.
@@ -96,6 +97,10 @@ pub struct Export {
     experiment: Experiment,
     resolved: Resolved,
     roundings: Vec<Rounding>,
+    /// The kind of GPU in the servers, if that is known.
+    gpu: Option<Gpu>,
+    sonic_ports: PortNames,
+    nvue_ports: PortNames,
 }
 
 impl Export {
@@ -121,10 +126,15 @@ impl Export {
 
         let loaded = load(&all.overrides)?;
         let scenario = loaded.as_ref();
+        let experiment = build(&loaded)?;
+        let topology = &experiment.fabric.topology;
         Ok(Self {
+            gpu: scenario.gpu().or(topology.scale_up().map(|it| Gpu::usual_of(it.architecture))),
+            sonic_ports: PortNames::of(topology, PortStyle::Sonic),
+            nvue_ports: PortNames::of(topology, PortStyle::Cumulus),
             name: scenario.name().replace(char::is_control, " "),
             label: label.to_owned(),
-            experiment: build(&loaded)?,
+            experiment,
             resolved: scenario.resolved(label, scenario.seed()),
             roundings: all.changes,
         })

@@ -1,11 +1,12 @@
 //! What an export tells its user: a summary for the terminal, and `notes.md`.
 
-use fabric_model::ids::Priority;
+use fabric_model::ids::{NodeId, PortId, Priority};
 use itertools::Itertools;
 use textwrap::WordSplitter;
 
 use super::{Account, Export, Fate, Format, Gap, coverage, placement, ports, sonic};
 use crate::classes;
+use crate::names::PortNames;
 
 const UNTRIED: &str =
     "None of this has been loaded on a real switch or NIC, so try it on one first.";
@@ -65,6 +66,55 @@ fn markings(export: &Export) -> Vec<String> {
     classes::of_data(experiment).iter().map(item).collect()
 }
 
+/// Returns one item for each of these `formats` in whose files a switch's port lacks a name from the scenario,
+/// although the scenario names some.
+fn guessed_ports(export: &Export, formats: &[Format]) -> Vec<String> {
+    const MOST_LISTED: usize = 6;
+    let topology = &export.experiment.fabric.topology;
+    let ports =
+        || topology.nodes().flat_map(|node| topology.port_ids(node).map(move |it| (node, it)));
+    if !names_ports(export) {
+        return Vec::new();
+    }
+    let item = |(format, names): (Format, &PortNames)| {
+        let is_guessed =
+            |&(node, port): &(NodeId, PortId)| match topology.given_port_name(node, port) {
+                Some(given) => given != names.at(node, port),
+                None => !topology.is_host(node),
+            };
+        let guess = |(node, port)| {
+            format!(
+                "{} for {} of {}",
+                names.at(node, port),
+                topology.port_name(node, port),
+                topology.name(node)
+            )
+        };
+        let mut guessed = ports().filter(is_guessed);
+        let first = guessed.by_ref().take(MOST_LISTED).map(guess).join(", ");
+        let others = match guessed.count() {
+            0 => String::new(),
+            count => format!(", and {count} more, which `cables.csv` lists"),
+        };
+        (!first.is_empty()).then(|| {
+            format!(
+                "The files for {format} guess the names of some ports, since the scenario gives them none that \
+                 such a switch takes. Correct them before you load the files: {first}{others}."
+            )
+        })
+    };
+    let all = [(Format::Sonic, &export.sonic_ports), (Format::Nvue, &export.nvue_ports)];
+    all.into_iter().filter(|it| formats.contains(&it.0)).filter_map(item).collect()
+}
+
+/// Returns whether the scenario names any port.
+fn names_ports(export: &Export) -> bool {
+    let topology = &export.experiment.fabric.topology;
+    topology
+        .nodes()
+        .any(|node| topology.port_ids(node).any(|it| topology.given_port_name(node, it).is_some()))
+}
+
 pub(super) fn summary(export: &Export, formats: &[Format], dir: &str) -> String {
     // Keys and flags have hyphens, and could not be copied if a line were broken there.
     let options =
@@ -111,6 +161,7 @@ pub(super) fn summary(export: &Export, formats: &[Format], dir: &str) -> String 
         parts
             .push(paragraph(&format!("Assumed of the hardware, and not configurable: {assumed}.")));
     }
+    parts.extend(guessed_ports(export, formats).iter().map(|item| paragraph(item)));
     parts.extend(placement::sentence(export, formats).map(|sentence| paragraph(&sentence)));
     let markings = markings(export).join("; and ");
     parts.push(paragraph(&format!("Applications must send {markings}. {UNTRIED}")));
@@ -161,8 +212,12 @@ pub(super) fn page(export: &Export) -> String {
 fn instructions(export: &Export) -> Vec<String> {
     let fabric = &export.experiment.fabric;
     let mut items = vec![
-        "No file sets addresses or routes. The ports' names are guesses, because they depend on the \
-         model of the switch and on its breakouts. `cables.csv` lists them.",
+        if names_ports(export) {
+            "No file sets addresses or routes. Ports have the names that the scenario gives them."
+        } else {
+            "No file sets addresses or routes. The ports' names are guesses, because they depend on the \
+             model of the switch and on its breakouts. `cables.csv` lists them."
+        },
         "SONiC: take the switch's own `config_db.json`, and remove the tables that the patch has, apart \
          from `PORT` and `DEVICE_METADATA`. Then merge the patch into it, and run `config reload`. The \
          pools' sizes follow from `switch.buffer`, and must not exceed what the chip offers.",
@@ -193,5 +248,7 @@ fn instructions(export: &Export) -> Vec<String> {
              different headroom, `CABLE_LENGTH` declares one cable slightly longer than it is.",
         );
     }
-    items.into_iter().map(str::to_owned).collect()
+    let mut items = Vec::from_iter(items.into_iter().map(str::to_owned));
+    items.splice(1..1, guessed_ports(export, &Format::ALL));
+    items
 }

@@ -12,7 +12,7 @@ use itertools::Itertools;
 use super::ports::{self, SwitchPort};
 use super::{Export, File};
 use crate::classes;
-use crate::names::{self, PortStyle};
+use crate::names::{self, PortNames};
 
 /// The XOFF threshold that a Spectrum has in a port's own buffer unless it is told otherwise.
 pub(super) const USUAL_THRESHOLD: Bytes = Bytes(19_456);
@@ -20,6 +20,7 @@ pub(super) const USUAL_THRESHOLD: Bytes = Bytes(19_456);
 /// The commands for one switch, while they are being written.
 struct Script<'a> {
     fabric: &'a Fabric,
+    names: &'a PortNames,
     switch: NodeId,
     data_priorities: PrioritySet,
     ports: Vec<SwitchPort>,
@@ -34,8 +35,14 @@ pub(super) fn files(export: &Export) -> Vec<File> {
         let name = names::device(&fabric.topology, switch);
         let mut lines = vec!["#!/bin/sh -e".to_owned()];
         lines.extend(export.heading(&format!("The QoS of {name}")));
-        let mut script =
-            Script { fabric, switch, data_priorities, ports: ports::of(fabric, switch), lines };
+        let mut script = Script {
+            fabric,
+            names: &export.nvue_ports,
+            switch,
+            data_priorities,
+            ports: ports::of(fabric, switch),
+            lines,
+        };
         script.add_links();
         script.add_buffers();
         script.add_classes(percentages);
@@ -70,7 +77,7 @@ impl Script<'_> {
                 groups.entry(key).or_default().push(port.id);
             }
         }
-        let name = |port| names::port(&self.fabric.topology, self.switch, port, PortStyle::Cumulus);
+        let name = |port| self.names.at(self.switch, port).to_owned();
         let number = |name: &str| name.strip_prefix("swp")?.parse::<u32>().ok();
         let follows = |a: &String, b: &String| {
             number(a).zip(number(b)).is_some_and(|(a, b)| b.checked_sub(a) == Some(1))

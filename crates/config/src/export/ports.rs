@@ -6,6 +6,8 @@ use fabric_model::ids::{NodeId, PortId};
 use fabric_model::topology::{LinkProperties, Medium};
 use fabric_model::units::{Bytes, Rate};
 
+use crate::rounding::is_marking_off;
+
 /// One port of a switch, as it was simulated.
 pub(super) struct SwitchPort {
     pub id: PortId,
@@ -30,7 +32,7 @@ pub(super) fn switches(fabric: &Fabric) -> impl Iterator<Item = NodeId> {
 
 /// Returns the ports of `switch`, in order.
 pub(super) fn of(fabric: &Fabric, switch: NodeId) -> Vec<SwitchPort> {
-    let topology = &fabric.topology;
+    let (topology, settings) = (&fabric.topology, fabric.switch_settings(switch));
     let ports = topology.port_ids(switch).zip(topology.ports(switch)).zip(fabric.headrooms(switch));
     let describe = ports.map(|((id, link), headroom)| {
         let (rate, faces_host) = (link.cable.rate, topology.is_host(link.peer));
@@ -43,7 +45,7 @@ pub(super) fn of(fabric: &Fabric, switch: NodeId) -> Vec<SwitchPort> {
             rate,
             metres: metres(link.cable),
             headroom,
-            ecn: fabric.ecn_at(switch, rate).filter(|_| marks),
+            ecn: fabric.ecn_at(switch, rate).filter(|it| marks && !is_marking_off(it, settings)),
             trimming_threshold: fabric.trimming_threshold(switch, rate, faces_host),
         }
     });

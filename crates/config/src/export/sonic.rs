@@ -15,7 +15,7 @@ use itertools::Itertools;
 use super::ports::{self, SwitchPort};
 use super::{Export, File};
 use crate::classes;
-use crate::names::{self, PortStyle};
+use crate::names::{self, PortNames};
 use crate::rounding::is_spectrum;
 
 /// The timers of SONiC's watchdog as it ships, which stands in for the lossless watchdog.
@@ -34,6 +34,7 @@ type Row = BTreeMap<String, String>;
 /// The patch for one switch, while it is being written.
 struct Patch<'a> {
     fabric: &'a Fabric,
+    names: &'a PortNames,
     settings: &'a SwitchSettings,
     data_priorities: PrioritySet,
     tables: BTreeMap<&'static str, BTreeMap<String, Row>>,
@@ -45,7 +46,8 @@ pub(super) fn files(export: &Export) -> Vec<File> {
     let weights = classes::weights(&export.experiment);
     let file = |switch| {
         let settings = fabric.switch_settings(switch);
-        let mut patch = Patch { fabric, settings, data_priorities, tables: BTreeMap::new() };
+        let names = &export.sonic_ports;
+        let mut patch = Patch { fabric, names, settings, data_priorities, tables: BTreeMap::new() };
         patch.add_switch(switch, weights);
         let json = serde_json::to_string_pretty(&patch.tables).expect("it holds only strings");
         let name = names::device(&fabric.topology, switch);
@@ -97,12 +99,12 @@ impl Patch<'_> {
 
         let ports = ports::of(self.fabric, switch);
         for (port, metres) in ports.iter().zip(declared_metres(self.fabric, &ports)) {
-            let name = names::port(topology, switch, port.id, PortStyle::Sonic);
-            self.add_link(&name, port, metres);
-            self.add_priority_groups(&name, port, metres);
-            self.add_port_profiles(&name);
-            self.add_queues(&name, port);
-            self.add_pfc(&name);
+            let name = self.names.at(switch, port.id);
+            self.add_link(name, port, metres);
+            self.add_priority_groups(name, port, metres);
+            self.add_port_profiles(name);
+            self.add_queues(name, port);
+            self.add_pfc(name);
         }
     }
 
@@ -203,7 +205,7 @@ impl Patch<'_> {
         self.set("PORT", name, &[("speed", &speed), ("mtu", &mtu), ("admin_status", &"up")]);
         self.set("CABLE_LENGTH", MAP_NAME, &[(name, &format!("{metres}m"))]);
         let peer = names::device(topology, port.peer);
-        let peer_port = names::port(topology, port.peer, port.peer_port, PortStyle::Sonic);
+        let peer_port = self.names.at(port.peer, port.peer_port);
         self.set("DEVICE_NEIGHBOR", name, &[("name", &peer), ("port", &peer_port)]);
     }
 

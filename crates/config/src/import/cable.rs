@@ -13,12 +13,17 @@ use super::input::{Error, Source};
 pub(super) type Attributes = BTreeMap<String, String>;
 
 /// One end of a cable.
-#[derive(Debug, Clone, PartialEq)]
+#[derive(Debug, Clone)]
 pub(super) struct End {
     pub device: String,
     /// The names that the files have for its port. There may be none.
     pub ports: Vec<String>,
+    /// The part of a server that has the port, if a file says so.
+    pub part: Option<Part>,
 }
+
+/// A NIC of a server, or a GPU without one: "nic" or "gpu", and its number, counted from 0.
+pub(super) type Part = (&'static str, usize);
 
 #[derive(Debug, Clone)]
 pub(super) struct Cable {
@@ -40,7 +45,8 @@ pub(super) struct Plan<'a> {
 
 impl End {
     pub fn new(device: &str, port: Option<&str>) -> Self {
-        Self { device: device.to_owned(), ports: port.into_iter().map(str::to_owned).collect() }
+        let ports = port.into_iter().map(str::to_owned).collect();
+        Self { device: device.to_owned(), ports, part: None }
     }
 
     pub fn port(&self) -> &str {
@@ -64,8 +70,9 @@ impl Cable {
     }
 
     /// Takes in an attribute, and returns whether it is one that a cable has. An error has the problem
-    /// and its remedy.
+    /// and its remedy. An attribute that contradicts an earlier one is an error.
     pub fn set(&mut self, name: &str, value: &str) -> Result<bool, (String, &'static str)> {
+        const ONE: &str = "leave out the one that is wrong";
         let refuse = |remedy| (format!("`{value:.40}` cannot be the {name} of a cable"), remedy);
         match name {
             "rate" | "speed" => {
@@ -77,18 +84,41 @@ impl Cable {
                 let spellings = [value.to_owned(), format!("{value}Mbps"), format!("{value}bps")];
                 let rate = spellings.iter().find_map(|it| it.parse::<Rate>().ok());
                 let rate = rate.filter(|&rate| rate >= Rate::from_mbps(0.001));
-                self.rate = Some(rate.ok_or_else(|| refuse("write a rate such as 100Gbps"))?);
+                let rate = rate.ok_or_else(|| refuse("write a rate such as 100Gbps"))?;
+                if let Some(other) = self.rate.replace(rate).filter(|&it| it != rate) {
+                    return Err((format!("this cable has two rates, {other} and {rate}"), ONE));
+                }
             }
             "delay" => {
                 self.delay = Some(value.parse().map_err(|_| refuse("write a time such as 1us"))?)
             }
             "length" | "metres" => {
                 let length = value.parse().or_else(|_| format!("{value}m").parse());
-                self.length = Some(length.map_err(|_| refuse("write a length such as 3m"))?);
+                let length: Length = length.map_err(|_| refuse("write a length such as 3m"))?;
+                if let Some(other) = self.length.replace(length).filter(|&it| it != length) {
+                    return Err((format!("this cable has two lengths, {other} and {length}"), ONE));
+                }
+            }
+            "a_node" | "b_node" => {
+                let part = ["nic", "gpu"].into_iter().find_map(|kind| {
+                    let number = value.strip_prefix(kind)?.strip_prefix('-')?.parse::<u16>();
+                    Some((kind, number.ok()?.into()))
+                });
+                let part = part.ok_or_else(|| refuse("write a server's part, such as nic-3"))?;
+                self.ends[usize::from(name == "b_node")].part = Some(part);
             }
             _ => return Ok(false),
         }
-        Ok(true)
+        match self.length.zip(self.delay) {
+            Some((length, delay)) if !agree(length, delay) => {
+                let implied = Medium::usual_length(delay).as_metres().round();
+                let problem = format!(
+                    "this cable is {length} long, but its delay of {delay} is that of {implied} metres"
+                );
+                Err((problem, ONE))
+            }
+            _ => Ok(true),
+        }
     }
 
     /// Takes in the attributes of an `other` account of the same cable, and returns whether the two disagree.
@@ -109,11 +139,10 @@ impl Cable {
     }
 
     /// Compares its length, if it has no delay, with the delay in an `other` account, unless the two agree.
-    /// A list of cables gives whole metres, so they agree if they are within one.
     fn length_against_delay_of(&self, other: &Self) -> Option<Ordering> {
         let length = self.length.filter(|_| self.delay.is_none() && self.length != other.length)?;
-        let implied = Medium::usual_length(other.delay?);
-        ((length.as_metres() - implied.as_metres()).abs() > 1.0).then(|| length.cmp(&implied))
+        let delay = other.delay.filter(|&delay| !agree(length, delay))?;
+        Some(length.cmp(&Medium::usual_length(delay)))
     }
 
     pub(super) fn devices(&self) -> [String; 2] {
@@ -121,6 +150,18 @@ impl Cable {
         devices.sort();
         devices
     }
+}
+
+/// Returns whether a cable of this `length` can have this `delay`. A list of cables gives whole metres, so the
+/// length may be off by one.
+fn agree(length: Length, delay: Duration) -> bool {
+    let millimetres = length.as_millimetres();
+    let [shortest, longest] =
+        [millimetres.saturating_sub(1000), millimetres + 1000].map(Length::from_millimetres);
+    let fits = |medium: Medium| (medium.delay(shortest)..=medium.delay(longest)).contains(&delay);
+    (shortest..=longest).contains(&Medium::usual_length(delay))
+        || fits(Medium::Copper)
+        || fits(Medium::Fibre)
 }
 
 impl fmt::Display for Cable {
@@ -150,7 +191,11 @@ impl<'a> Plan<'a> {
             for (near, far) in [(0, 1), (1, 0)].map(|(a, b)| (&cable.ends[a], &cable.ends[b])) {
                 let Some(key) = near.keys().next() else { continue };
                 match far_ends.entry(key).or_insert((far.clone(), index)) {
-                    (earlier, first) if earlier == far => index = *first,
+                    (earlier, first)
+                        if (&earlier.device, &earlier.ports) == (&far.device, &far.ports) =>
+                    {
+                        index = *first
+                    }
                     (earlier, _) => {
                         let problem = format!("{near} has cables to both {earlier} and {far}");
                         let pieces = [near.port(), &near.device, &far.device, far.port()];

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 
 use super::cable::{Attributes, Cable, End, Plan};
-use super::input::Error;
+use super::input::{Error, Kind};
 use super::notes::{Notes, counted, some_of};
 use super::sonic::Switches;
 
@@ -37,17 +37,27 @@ impl Cabling {
         notes: &mut Notes,
     ) -> Result<Self, Error> {
         let mut cabling = Self::default();
-        let mut conflicts = Vec::new();
-        // Of an export's two graphs, the one in the folder itself has SONiC's names for ports.
+        let (mut conflicts, mut overruled) = (Vec::new(), Vec::new());
+        // Only a graph has the order of all devices.
+        plans.sort_by_key(|plan| {
+            (plan.source.kind == Kind::List, plan.source.path.components().count())
+        });
+        for (name, attributes) in plans.iter_mut().flat_map(|it| std::mem::take(&mut it.devices)) {
+            let next = cabling.declared.len();
+            let (_, known) =
+                cabling.declared.entry(name.clone()).or_insert((next, Attributes::new()));
+            for (key, value) in attributes {
+                let first = known.entry(key.clone()).or_insert_with(|| value.clone());
+                if *first != value && key != "function" {
+                    overruled.push(format!("{key} {first:.40} and not {value:.40} for {name}"));
+                }
+            }
+        }
+        // Of an export's two graphs, the one in the folder itself has the scenario's names for ports.
         plans.sort_by_key(|plan| plan.source.path.components().count());
         for mut plan in plans {
             cabling.disputed.extend(plan.check_ports()?);
             cabling.has_implied_devices |= plan.has_implied_devices;
-            for (name, attributes) in plan.devices {
-                let next = cabling.declared.len();
-                let (_, known) = cabling.declared.entry(name).or_insert((next, Attributes::new()));
-                *known = attributes.into_iter().chain(std::mem::take(known)).collect();
-            }
             cabling.add(plan.cables, switches, &mut conflicts);
         }
         let planned = cabling.cables.len();
@@ -63,6 +73,12 @@ impl Cabling {
         }
         if !conflicts.is_empty() {
             notes.check(format!("The files disagree about cables: {}.", some_of(conflicts)));
+        }
+        if !overruled.is_empty() {
+            notes.check(format!(
+                "The files disagree about devices. These count: {}.",
+                some_of(overruled)
+            ));
         }
         if !cabling.disputed.is_empty() {
             notes.check(format!(
@@ -82,11 +98,11 @@ impl Cabling {
     /// Adds the `cables` of one file. A cable is one that is known already if it shares a port with it.
     /// Failing that, it is any other known cable between the same two devices, under other names for its
     /// ports.
-    fn add(&mut self, cables: Vec<Cable>, switches: &Switches, conflicts: &mut Vec<String>) {
+    fn add(&mut self, mut cables: Vec<Cable>, switches: &Switches, conflicts: &mut Vec<String>) {
         let earlier = self.cables.len();
         let (mut matched, mut unmatched) = (BTreeSet::new(), Vec::new());
-        for mut cable in cables {
-            cable.ends.iter_mut().for_each(|end| switches.replace_alias(end));
+        switches.replace_aliases(&mut cables, |device| switches.has_own(device));
+        for cable in cables {
             let known =
                 cable.ends.iter().flat_map(End::keys).find_map(|key| self.at_port.get(&key));
             match known.copied() {
@@ -117,8 +133,9 @@ impl Cabling {
     fn complete(&mut self, index: usize, other: Cable) {
         let cable = &mut self.cables[index];
         self.disputed.extend(cable.merge(&other).then(|| cable.to_string()));
-        for End { device, ports } in other.ends {
+        for End { device, ports, part } in other.ends {
             let end = &mut cable.ends[usize::from(cable.ends[0].device != device)];
+            end.part = end.part.or(part);
             for port in ports {
                 self.at_port.entry((device.clone(), port.clone())).or_insert(index);
                 if !end.ports.contains(&port) {

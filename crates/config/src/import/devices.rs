@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use fabric_model::topology::DeviceName;
 use itertools::Itertools;
 
-use super::cable::{Attributes, Cable, End, natural_key};
+use super::cable::{Attributes, Cable, End, Part, natural_key};
 use super::cabling::{Cabling, networks};
 use super::input::Error;
 use super::management;
@@ -44,6 +44,8 @@ pub(super) struct Device {
     pub attributes: Attributes,
     /// The ports that have cables, in order.
     ports: Vec<String>,
+    /// For a server, the part that has each of those.
+    parts: BTreeMap<String, Part>,
     /// For a switch, a label that it shares with all those that cables between switches join it to.
     pub network: String,
 }
@@ -53,6 +55,8 @@ pub(super) struct Devices {
     all: BTreeMap<String, Device>,
     /// Those names, in the order of the devices' ids.
     order: Vec<String>,
+    /// Whether the cables are an export's, and so are listed in the order of each node's ports.
+    pub has_ordered_cables: bool,
 }
 
 /// The far end of each device's cables, by the port at the near end.
@@ -98,12 +102,14 @@ impl Devices {
                 role: roles[name],
                 attributes: cabling.declared.get(name).map(|it| it.1.clone()).unwrap_or_default(),
                 ports: ports.cloned().collect(),
+                parts: BTreeMap::new(),
                 network: String::new(),
             };
             (name.clone(), device)
         };
-        let mut devices = Self { all: neighbours.iter().map(device).collect(), order: Vec::new() };
-        devices.find_servers(notes);
+        let all = neighbours.iter().map(device).collect();
+        let mut devices = Self { all, order: Vec::new(), has_ordered_cables: false };
+        devices.find_servers(&cabling.cables, notes);
         devices.find_networks(&cabling.cables, &neighbours);
         devices.choose_order(&neighbours, cabling);
         devices.choose_names(notes);
@@ -132,34 +138,70 @@ impl Devices {
         self.at(end).node_at(end.port())
     }
 
-    fn find_servers(&mut self, notes: &mut Notes) {
-        let is_host = |device: &&mut Device| device.role == Role::Host;
-        let hosts = Vec::from_iter(self.all.values_mut().filter(is_host));
-        let (named, others): (Vec<_>, Vec<_>) =
-            hosts.into_iter().partition(|it| it.ports.iter().all(|port| part_at(port).is_some()));
-        if !named.is_empty() {
-            return named.into_iter().for_each(|server| server.role = Role::Server);
-        }
-        let may_be_server = |host: &Device| {
-            let is_plain = host.attributes.get("server").is_some_and(|it| it == "false")
-                || host.ports.iter().any(String::is_empty);
-            suggests_server(&host.name, host.ports.len()) && !is_plain
+    /// Finds the GPU servers among the hosts, and gives each of their ports its part.
+    fn find_servers(&mut self, cables: &[Cable], notes: &mut Notes) {
+        let ends = cables.iter().flat_map(|cable| &cable.ends);
+        let stated =
+            BTreeMap::from_iter(ends.filter_map(|it| Some(((&it.device, it.port()), it.part?))));
+        let numbered_parts = |host: &Device| {
+            let part = |port: &String| {
+                let part = stated.get(&(&host.name, port.as_str())).copied().or(part_at(port))?;
+                Some((port.clone(), part))
+            };
+            host.ports.iter().map(part).collect::<Option<BTreeMap<_, _>>>()
         };
-        let counts = others.iter().filter(|it| may_be_server(it)).counts_by(|it| it.ports.len());
-        let nics = counts.into_iter().max_by_key(|&(nics, count)| (count, nics)).map(|it| it.0);
-        let (mut servers, mut multi_homed) = (Vec::new(), Vec::new());
-        for host in others {
-            if may_be_server(host) && Some(host.ports.len()) == nics {
+        let (plain, mut hosts): (Vec<_>, Vec<_>) = (self.all.values_mut())
+            .filter(|it| it.role == Role::Host)
+            .partition(|it| it.is_said_to_be_server() == Some(false));
+        // People also count ports from 1, so a port's number is its NIC's only if some server has a NIC 0.
+        let from_zero = hosts.iter().filter_map(|it| numbered_parts(it));
+        let from_zero = from_zero.filter(|parts| parts.values().any(|&it| it == ("nic", 0)));
+        let last_nic = from_zero.flat_map(BTreeMap::into_values).filter(|it| it.0 == "nic").max();
+        let mut numbered = Vec::new();
+        for host in &mut hosts {
+            let is_in_range = |part: &Part| part.0 == "gpu" || Some(*part) <= last_nic;
+            let parts = numbered_parts(host).filter(|parts| {
+                last_nic.is_some() && parts.values().all(is_in_range)
+                    || host.ports.iter().any(|it| stated.contains_key(&(&host.name, it.as_str())))
+            });
+            if let Some(parts) = parts {
+                (host.role, host.parts) = (Role::Server, parts);
+                let is_guess = host.is_said_to_be_server().is_none() && !is_generated(&host.name);
+                numbered.extend(is_guess.then(|| host.name.clone()));
+            }
+        }
+        if !numbered.is_empty() {
+            notes.assumed(format!(
+                "Going by their ports, these hosts are GPU servers, whose NICs are numbered from 0: {}. To say \
+                 otherwise, give a host in the graph the attribute server=\"false\".",
+                some_of(numbered)
+            ));
+        }
+        hosts.retain(|it| it.role == Role::Host);
+        let has_port_names = |host: &Device| !host.ports.iter().any(String::is_empty);
+        let may_be_server =
+            |host: &Device| suggests_server(&host.name, host.ports.len()) && has_port_names(host);
+        let counts = hosts.iter().filter(|it| may_be_server(it)).counts_by(|it| it.ports.len());
+        let usual = counts.into_iter().max_by_key(|&(nics, count)| (count, nics)).map(|it| it.0);
+        let nics = last_nic.map(|it| it.1 + 1).or(usual);
+        let (mut servers, mut multi_homed) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for host in hosts.into_iter().chain(plain) {
+            let is_guessed = may_be_server(host) && Some(host.ports.len()) == nics;
+            if host.is_said_to_be_server().unwrap_or(is_guessed) && has_port_names(host) {
+                let parts = (0..).map(|number| ("nic", number));
+                host.parts = host.ports.iter().cloned().zip(parts).collect();
                 host.role = Role::Server;
-                servers.push(&host.name);
+                servers.entry(host.ports.len()).or_default().push(&host.name);
             } else if host.ports.len() > 1 {
                 multi_homed.push(&host.name);
             }
         }
-        if let Some(nics) = nics {
+        for (nics, servers) in servers {
             notes.assumed(format!(
-                "A host with {nics} cables is a server with {nics} GPUs, each with its own NIC, in the \
-                 order of the ports' names: {}.",
+                "A host with {} is a server with {}, each with its own NIC, in the order of the ports' \
+                 names: {}.",
+                counted(nics, "cable"),
+                counted(nics, "GPU"),
                 some_of(servers)
             ));
         }
@@ -216,6 +258,7 @@ impl Devices {
             (has_delays || is_generated(name)) && cabling.declared.contains_key(name)
         };
         let keeps_order = !cabling.has_implied_devices && self.all.keys().all(is_exported);
+        self.has_ordered_cables = keeps_order && has_delays;
         let order = self.all.iter().sorted_by_cached_key(|&(name, device)| {
             let declared = keeps_order.then(|| cabling.declared[name].0);
             (
@@ -255,29 +298,38 @@ impl Device {
         if self.role != Role::Server {
             return self.name.clone();
         }
-        let (kind, number) = self.part_at(port);
+        let (kind, number) = self.parts[port];
         format!("{}/{kind}-{number}", self.name)
     }
 
-    /// Returns whether a server's `port` belongs to a "nic" or to a "gpu" without one, and to which.
-    fn part_at(&self, port: &str) -> (&'static str, usize) {
-        let named = part_at(port).filter(|_| self.ports.iter().all(|it| part_at(it).is_some()));
-        named.unwrap_or_else(|| ("nic", self.ports.iter().take_while(|it| *it != port).count()))
+    /// Returns whether it is a GPU server, if its attributes say.
+    fn is_said_to_be_server(&self) -> Option<bool> {
+        let stated = self.attributes.get("server").and_then(|it| it.parse().ok());
+        stated.or(self.attributes.contains_key("gpus").then_some(true))
     }
 
     /// Returns how many of a server's parts of this `kind`, "nic" or "gpu", its ports imply.
     pub fn count_of(&self, kind: &str) -> usize {
-        let parts = self.ports.iter().map(|port| self.part_at(port));
-        parts.filter(|part| part.0 == kind).map(|part| part.1 + 1).max().unwrap_or(0)
+        let parts = self.parts.values().filter(|part| part.0 == kind);
+        parts.map(|part| part.1 + 1).max().unwrap_or(0)
     }
 }
 
-/// Reads a port's name as `config export` writes those of servers: `nic3`, `nic3p1` or `gpu2p0`.
-fn part_at(port: &str) -> Option<(&'static str, usize)> {
-    ["nic", "gpu"].into_iter().find_map(|kind| {
-        let number = port.strip_prefix(kind)?.split('p').next()?.parse::<u16>().ok()?;
-        Some((kind, number.into()))
-    })
+/// Reads a port's name as `config export` makes up those of servers: `nic3`, `nic3p1` or `gpu2p0`.
+fn part_at(port: &str) -> Option<Part> {
+    let (kind, rest) =
+        ["nic", "gpu"].into_iter().find_map(|it| Some((it, port.strip_prefix(it)?)))?;
+    let number = match rest.split_once('p') {
+        Some((number, _)) => number,
+        None if kind == "nic" => rest,
+        None => return None,
+    };
+    Some((kind, number.parse::<u16>().ok()?.into()))
+}
+
+/// Returns whether a host's `port` has a name that may be taken for that of a server's NIC.
+pub(crate) fn suggests_nic(port: &str) -> bool {
+    part_at(port).is_some()
 }
 
 /// Returns whether the device `name` is described as `config export` does a server of several GPUs.
@@ -286,7 +338,7 @@ fn is_exported_server(name: &str, cabling: &Cabling) -> bool {
     let gpus = cabling.declared.get(name).and_then(|it| it.1.get("gpus"));
     let mut ends = cabling.cables.iter().flat_map(|it| &it.ends).filter(|end| end.device == name);
     gpus.is_some_and(|it| it.parse::<usize>().is_ok_and(|gpus| gpus > 1))
-        && ends.all(|end| part_at(end.port()).is_some())
+        && ends.all(|end| end.part.is_some() || suggests_nic(end.port()))
 }
 
 /// Returns whether `name` is one that a scenario generates, such as `leaf-4`.
@@ -296,7 +348,8 @@ fn is_generated(name: &str) -> bool {
         .is_some_and(|(kind, it)| kinds.contains(&kind) && it.parse::<u32>().is_ok())
 }
 
-/// Removes the cables of the management network, and those whose ports are shut down.
+/// Removes the cables of the management network, and those whose ports are shut down. Ports that a file for all
+/// switches knows by their aliases get their own names.
 fn remove_unused_cables(
     cabling: &mut Cabling,
     switches: &Switches,
@@ -309,6 +362,7 @@ fn remove_unused_cables(
     // A file for all switches says nothing of a host's port that has the name of one of theirs.
     let roles = roles_in(cabling);
     let (cables, mut down) = (&mut cabling.cables, Vec::new());
+    switches.replace_aliases(cables, |it| roles[it].is_switch() && !switches.has_own(it));
     for cable in std::mem::take(cables) {
         let mut is_down = false;
         for end in cable.ends.iter().filter(|end| roles[&end.device].is_switch()) {

@@ -14,6 +14,9 @@ use super::notes::{Notes, first_of};
 /// The parser backtracks, so each level of subgraphs can double its time.
 const MAX_NESTING: usize = 6;
 
+/// The attributes of each group give one quantity, so an edge's own replaces the graph's default for any of them.
+const SAME_QUANTITY: [&[&str]; 2] = [&["rate", "speed"], &["length", "metres", "delay"]];
+
 const EDGE: &str = r#"write each cable as "leaf1":"swp1" -- "gpu01":"eth2""#;
 
 pub(super) fn recognises(text: &str) -> bool {
@@ -144,7 +147,14 @@ impl Reader<'_> {
                     self.plan.devices.push((name, with(&of_nodes, &node.attributes)));
                 }
                 Stmt::Edge(edge) => {
-                    let attributes = with(&of_edges, &edge.attributes);
+                    let own = with(&Attributes::new(), &edge.attributes);
+                    let mut attributes = of_edges.clone();
+                    for group in
+                        SAME_QUANTITY.iter().filter(|it| it.iter().any(|&it| own.contains_key(it)))
+                    {
+                        attributes.retain(|name, _| !group.contains(&name.as_str()));
+                    }
+                    attributes.extend(own);
                     match &edge.ty {
                         EdgeTy::Pair(a, b) => self.add_cable([a, b], &attributes, &of_nodes)?,
                         EdgeTy::Chain(all) => {

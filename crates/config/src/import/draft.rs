@@ -48,6 +48,15 @@ impl Draft {
         entries.into_iter().flatten().any(|(assignment, _)| assignment.starts_with("preset "))
     }
 
+    /// Returns the settings that are for all switches, as `--set` takes them.
+    pub fn assignments(&self) -> impl Iterator<Item = String> {
+        self.tables.iter().flat_map(|(table, entries)| {
+            entries.iter().map(move |(entry, _)| {
+                format!("{table}.{}", entry.replacen(" = ", "=", 1).replace('"', ""))
+            })
+        })
+    }
+
     pub fn has_odd_switches(&self) -> bool {
         !self.own.is_empty()
     }

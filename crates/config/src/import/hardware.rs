@@ -9,7 +9,8 @@ use std::str::FromStr;
 
 use fabric_model::settings::SwitchSettings;
 use fabric_model::units::{Bytes, Duration, Rate};
-use fabric_scenario::Chip as Preset;
+use fabric_scenario::{Chip as Preset, Gpu};
+use itertools::Itertools;
 
 use super::devices::{Device, Devices, Role};
 use super::draft::Draft;
@@ -24,12 +25,12 @@ const NVIDIA: [&str; 6] = ["spectrum", "mellanox", "nvidia", "mlnx", "acs-msn", 
 const ORIGIN: &str = "an attribute in the graph";
 
 /// The attributes of devices that are read somewhere, or that only repeat what the cables say.
-const KNOWN: &str = "function chip queue_limit cell slices latency gpus domain scale_up_rate scale_up_latency pcie_rate tier \
+const KNOWN: &str = "function chip queue_limit cell slices latency gpu gpus domain scale_up_rate scale_up_latency pcie_rate tier \
                      ports speeds buffer_bytes storage server";
 
 /// What is known of the switches' chips.
 pub(super) struct Chip {
-    /// That of most switches.
+    /// That of `[switch]`. There is none if any switch lacks one.
     pub preset: Option<&'static str>,
     /// The size of each switch's buffer, if a list of switches gives that.
     pub buffer: Decision<u64>,
@@ -51,45 +52,68 @@ impl Chip {
     }
 }
 
-/// Sets the presets, and returns that of most switches with [`Chip::models`].
+/// Sets the presets, and returns that of `[switch]` with [`Chip::models`].
 fn describe_presets(
     devices: &Devices,
     switches: &Switches,
     draft: &mut Draft,
     notes: &mut Notes,
 ) -> (Option<&'static str>, BTreeMap<String, String>) {
-    let (mut chips, mut models, mut unknown) =
-        (SwitchTally::of("switch"), BTreeMap::new(), Vec::new());
-    let mut has_plain_switch = false;
+    const ORIGIN: &str = "the switches' model, which gives the cell size and the slices";
+    let (mut chips, mut models) = (SwitchTally::of("switch"), BTreeMap::new());
+    let (mut unknown, mut disputed) = (Vec::new(), Vec::new());
     for (name, device) in devices.switches() {
-        let given = [device.attributes.get("chip").map(String::as_str), switches.model_of(name)];
-        let given = given.into_iter().flatten();
-        let preset = given.clone().find_map(Preset::find).map(|it| it.name);
+        let in_graph = device.attributes.get("chip").map(String::as_str);
+        // A file for all switches says less about this one than the graph does.
+        let in_file =
+            switches.model_of(name).filter(|_| in_graph.is_none() || switches.has_own(name));
+        let given = [in_graph, in_file].into_iter().flatten();
+        let presets = given.clone().filter_map(Preset::find).map(|it| it.name);
+        disputed.extend((!presets.clone().all_equal()).then_some(name));
         unknown.extend(given.clone().filter(|model| Preset::find(model).is_none()));
+        let preset = presets.clone().next();
         let model = preset.or(given.clone().next());
-        has_plain_switch |= model.is_none() && device.attributes.contains_key("cell");
         models.extend(model.map(|it| (name.to_owned(), it.to_lowercase())));
-        chips.add(name, name, preset);
+        // An export describes a switch without a preset by its cells.
+        let is_described = model.is_some() || device.attributes.contains_key("cell");
+        chips.add(name, name, is_described.then_some(preset));
     }
-    let mut chips = chips.decide("The switches' chip", notes);
-    // An export describes a switch without a preset by its cells, and no table can take a preset away.
-    if has_plain_switch {
-        chips.usual = None;
+    let show = |chip: &Option<&str>| chip.unwrap_or("a chip without a preset").to_owned();
+    let chips = chips.decide_showing("The switches' chip", show, notes);
+    let usual = chips.usual.flatten();
+    // No table can take a preset away, so `[switch]` has one only if every switch does.
+    let shared = usual.filter(|_| chips.odd().all(|it| it.1.is_some()));
+    shared.iter().for_each(|chip| draft.set_text("switch.preset", chip, ORIGIN));
+    let mut undescribed = Vec::new();
+    for (name, _) in devices.switches() {
+        let Some(chip) = chips.at(name).copied().unwrap_or(usual) else { continue };
+        if chips.at(name).is_none() {
+            models.insert(name.to_owned(), chip.to_owned());
+            undescribed.push(name);
+        }
+        if Some(chip) != shared {
+            draft.of_switch(name).set_text("switch.preset", chip, ORIGIN);
+        }
     }
-    chips.write(draft, |draft, chip| {
-        draft.set_text(
-            "switch.preset",
-            chip,
-            "the switches' model, which gives the cell size and the slices",
-        );
-    });
+    if let Some(chip) = usual.filter(|_| !undescribed.is_empty()) {
+        notes.assumed(format!(
+            "No file gives the chip of these switches, so it is a {chip}, as on most others: {}.",
+            some_of(undescribed)
+        ));
+    }
+    if !disputed.is_empty() {
+        notes.check(format!(
+            "The `hwsku` of these switches does not have their attribute `chip`, which is used: {}.",
+            some_of(disputed)
+        ));
+    }
     if !unknown.is_empty() {
         notes.left_out(format!(
             "There is no preset for these models of switch: {}.",
             some_of(unknown)
         ));
     }
-    (chips.usual, models)
+    (shared, models)
 }
 
 /// Adds the settings of the hardware to `draft`.
@@ -115,8 +139,15 @@ pub(super) fn describe(
         ));
     }
     if chip.is_none() && !has_cell {
+        let plain = Vec::from_iter(
+            devices.switches().map(|it| it.0).filter(|it| !draft.has_own_preset(it)),
+        );
+        let which = match plain.len() < all.len() {
+            true => format!(" on {}", some_of(plain)),
+            false => String::new(),
+        };
         notes.assumed(format!(
-            "The chip is not known, so the buffer is one pool with cells of 1 B, and a switch takes {}. \
+            "The chip is not known{which}, so the buffer is one pool with cells of 1 B, and a switch takes {}. \
              Real cells are 144 to 254 B, and small packets then need more headroom. Set `switch.preset`, \
              or `switch.cell` and `switch.slices`.",
             SwitchSettings::default().latency
@@ -128,6 +159,10 @@ pub(super) fn describe(
     );
     describe_servers(devices, draft, notes)?;
     note_unread_attributes(devices, notes);
+    for device in devices.iter() {
+        attribute_of::<bool>(device, "server")?;
+        attribute_of::<bool>(device, "storage")?;
+    }
     let buffer = attribute_of_each(devices, "buffer_bytes", notes)?;
     Ok(Chip { preset: chip, buffer, models })
 }
@@ -159,11 +194,20 @@ fn describe_servers(devices: &Devices, draft: &mut Draft, notes: &mut Notes) -> 
     if let Some(rate) = attribute::<Rate>(&servers, "pcie_rate", notes)? {
         draft.set_text("servers.pcie_rate", rate, ORIGIN);
     }
-    match attribute::<Rate>(&servers, "scale_up_rate", notes)? {
-        Some(rate) => draft.set_text("servers.scale_up_rate", rate, ORIGIN),
-        None => {
-            notes.assumed("The GPUs of a server are joined as H100s are. Set `servers.gpu` if not.")
+    if let Some(rate) = attribute::<Rate>(&servers, "scale_up_rate", notes)? {
+        draft.set_text("servers.scale_up_rate", rate, ORIGIN);
+    }
+    let names = Gpu::ALL.map(Gpu::name);
+    match attribute::<String>(&servers, "gpu", notes)?.map(|it| it.to_lowercase()) {
+        Some(gpu) if names.contains(&gpu) => draft.set_text("servers.gpu", gpu, ORIGIN),
+        Some(gpu) => {
+            let problem = format!("`{gpu:.40}` cannot be the gpu of a server");
+            return Err(Error::of_all(problem, &format!("write one of {}", names.join(", "))));
         }
+        None => notes.assumed(
+            "The GPUs are H100s, which decides how they are joined and which algorithms NCCL chooses. Set \
+             `servers.gpu` if not.",
+        ),
     }
     Ok(())
 }

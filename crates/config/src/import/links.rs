@@ -222,6 +222,9 @@ fn copy_headrooms(links: &mut [Link], switches: &Switches, notes: &mut Notes) ->
 /// numbers ports in the order of its cables. Crossed cables can make that impossible, and some ports are
 /// then out of order.
 fn in_order_of_ports<'a>(cables: &'a [Cable], devices: &Devices) -> Vec<&'a Cable> {
+    if devices.has_ordered_cables {
+        return cables.iter().collect();
+    }
     let mut by_node = BTreeMap::<_, Vec<_>>::new();
     for (index, cable) in cables.iter().enumerate() {
         for end in &cable.ends {

@@ -12,6 +12,7 @@
 
 mod cable;
 mod cabling;
+mod device_names;
 mod devices;
 mod dot;
 mod draft;
@@ -23,6 +24,7 @@ mod links;
 mod lists;
 mod management;
 mod nccl;
+mod nccl_environment;
 mod nccl_numbers;
 mod nic;
 mod notes;
@@ -38,8 +40,9 @@ use std::path::Path;
 use fabric_model::Experiment;
 use fabric_scenario::{Loader, Request};
 
-pub(crate) use devices::{suggests_server, suggests_storage};
+pub(crate) use devices::{suggests_nic, suggests_server, suggests_storage};
 pub use input::{Error, InputFile};
+pub use nccl_environment::NcclEnvironment;
 pub use notes::{Note, NoteKind};
 
 use cabling::Cabling;
@@ -92,7 +95,7 @@ fn import_with(
     let mut plans =
         of_kind(Kind::Dot).map(|it| dot::read(it, notes)).collect::<Result<Vec<_>, _>>()?;
     for source in of_kind(Kind::List) {
-        plans.push(lists::read(source)?);
+        plans.push(lists::read(source, notes)?);
     }
     let switches =
         sonic::Switches::read(of_kind(Kind::Sonic), of_kind(Kind::Lookup), &plans, notes)?;

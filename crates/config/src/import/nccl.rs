@@ -95,7 +95,7 @@ fn value_in(rest: &str) -> &str {
 
 /// Iterates over the variables that a `word` of a script names, other than to expand or quote them. Each comes
 /// with its value, if the word gives it one. A word may list several, as Slurm's `--export` does.
-fn mentions(word: &str) -> impl Iterator<Item = (&str, Option<&str>)> {
+pub(super) fn mentions(word: &str) -> impl Iterator<Item = (&str, Option<&str>)> {
     word.match_indices("NCCL_").take(MAX_IN_A_WORD).filter_map(|(start, prefix)| {
         let (before, rest) = (&word[..start], &word[start + prefix.len()..]);
         let is_in_a_name =
@@ -354,6 +354,16 @@ impl<'a> Variables<'a> {
             }
         }
         Self(all)
+    }
+
+    /// Iterates over the variables, each with its value as it is written.
+    pub fn iter(&self) -> impl Iterator<Item = (&'a str, &'a str)> {
+        self.0.iter().map(|(&name, value)| (name, value.text))
+    }
+
+    /// Keeps only the variables that are `wanted` by their names.
+    pub fn retain(&mut self, wanted: impl Fn(&str) -> bool) {
+        self.0.retain(|name, _| wanted(name));
     }
 
     /// Returns the number that is in force for the variable `name`, if it is set.

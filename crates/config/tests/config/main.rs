@@ -5,6 +5,10 @@ mod export;
 mod import;
 mod import_fabrics;
 mod import_scripts;
+mod import_sources;
+mod import_tables;
+mod import_watchdog;
+mod round_trip;
 mod rounding;
 
 use fabric_scenario::{Request, Scenario};

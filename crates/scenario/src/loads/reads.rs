@@ -80,7 +80,7 @@ pub(super) fn add_all(
 ) -> Result<(), Error> {
     let mut total = 0;
     for (number, (reads, table)) in (0..).zip(all.iter().zip(tables)) {
-        let are_clients_servers = reads.is_among_all_hosts(builder.topology);
+        let are_clients_servers = reads.is_among_same_hosts(builder);
         let (servers, clients) = match are_clients_servers {
             true => take_all(reads.requests()[0], builder)
                 .map(|it| (it.clone(), it))
@@ -120,9 +120,16 @@ impl Reads {
     }
 
     /// Whether each read draws its client and its servers from the same hosts.
-    fn is_among_all_hosts(&self, topology: &Topology) -> bool {
-        matches!((&self.servers, &self.clients), (Hosts::All, Hosts::All))
-            && topology.storage_hosts().is_empty()
+    fn is_among_same_hosts(&self, builder: &mut TrafficBuilder) -> bool {
+        match (&self.servers, &self.clients) {
+            (Hosts::All, Hosts::All) => builder.topology.storage_hosts().is_empty(),
+            (Hosts::All | Hosts::Count(_), _) | (_, Hosts::All | Hosts::Count(_)) => false,
+            _ => {
+                let hosts = |it| BTreeSet::from_iter(builder.pool.take(it).unwrap_or_default());
+                let [servers, clients] = self.requests().map(hosts);
+                servers.len() > 1 && servers == clients
+            }
+        }
     }
 
     fn check(&self, servers: usize) -> Result<(), Invalid> {
@@ -132,7 +139,7 @@ impl Reads {
     }
 }
 
-/// Returns the hosts of a `request` for all, in ascending order. There are at least two, and all reach each other.
+/// Returns the hosts of a `request` that serve and read alike, in ascending order. There are at least two, and all reach each other.
 fn take_all(request: HostRequest, builder: &mut TrafficBuilder) -> Result<Vec<NodeId>, Error> {
     let mut hosts = builder.pool.take(request)?;
     if hosts.len() < 2 {

@@ -33,6 +33,7 @@ use clos::Clos;
 use lengths::Lengths;
 use rails::{RailKind, Rails};
 use roles::Roles;
+pub use servers::Gpu;
 pub(crate) use servers::Servers;
 pub(crate) use storage::Storage;
 use wiring::{Wiring, check_ports};

@@ -24,7 +24,7 @@ pub(crate) struct Servers {
     pub(super) count: Option<u32>,
     /// The kind of GPU, which gives the defaults of `gpus`, `domain` and `scale_up_rate`.
     #[serde(default)]
-    gpu: Gpu,
+    pub(crate) gpu: Gpu,
     /// The GPUs in each server. By default 8, or 4 for "gb200".
     gpus: Option<u32>,
     /// The NICs in each server, which must be a multiple or a divisor of `gpus`. By default each
@@ -51,7 +51,7 @@ pub(crate) struct Servers {
 /// A kind of GPU.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
-enum Gpu {
+pub enum Gpu {
     /// 240 GB/s in each direction.
     A100,
     /// 160 GB/s in each direction.
@@ -68,6 +68,24 @@ enum Gpu {
 }
 
 impl Gpu {
+    /// Every kind.
+    pub const ALL: [Self; 6] =
+        [Self::A100, Self::H800, Self::H100, Self::H200, Self::B200, Self::Gb200];
+
+    /// Returns what `servers.gpu` calls it.
+    pub fn name(self) -> String {
+        format!("{self:?}").to_lowercase()
+    }
+
+    /// Returns the most usual kind that has this `architecture`.
+    pub fn usual_of(architecture: GpuArchitecture) -> Self {
+        match architecture {
+            GpuArchitecture::Ampere => Self::A100,
+            GpuArchitecture::Hopper => Self::H100,
+            GpuArchitecture::Blackwell => Self::B200,
+        }
+    }
+
     /// NCCL 2.30 assumes 20 GB/s on each of an A100's 12 links, 20.6 on each of an H100's 18 and 40.1
     /// on each of a B200's 18. The figure for the H800 is 80% of its nominal 200 GB/s.
     fn scale_up_rate(self) -> Rate {

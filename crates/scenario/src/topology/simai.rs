@@ -46,8 +46,7 @@ pub(super) fn read(
     let nv_switches: u32 = words.next("counts")?.whole("a number of NVSwitches")?;
     let network_switches: u32 = words.next("counts")?.whole("a number of switches")?;
     let link_count = words.next("counts")?.whole("a number of links")?;
-    // The GPU's type selects only SimAI's estimates of time, and says nothing about the fabric.
-    words.next("counts")?;
+    let architecture = architecture_of(words.next("counts")?, warnings);
     first.read(|_| Ok(check_size(nodes, network_switches.into(), link_count, &[])?))?;
     let gpus = nodes.saturating_sub(u64::from(nv_switches) + u64::from(network_switches)) as u32;
     if gpus == 0 {
@@ -75,7 +74,7 @@ pub(super) fn read(
     }
 
     let mut network = Vec::new();
-    let mut nv_links = NvLinks::default();
+    let mut nv_links = NvLinks { architecture, by_gpu: BTreeMap::new() };
     for (word, link) in words.links(link_count, nodes)? {
         match [link.a, link.b].map(|end| is_nv_switch[end.index()]) {
             [false, false] => network.push(link),
@@ -112,9 +111,27 @@ pub(super) fn read(
     nv_links.into_domains_of(topology)
 }
 
+/// Returns the architecture of the type of `gpu` that the first line names. NCCL's tuner has limits for each.
+fn architecture_of(gpu: Token, warnings: &mut Vec<String>) -> GpuArchitecture {
+    let name = gpu.text.to_uppercase();
+    let is_any = |kinds: &[&str]| kinds.iter().any(|kind| name.contains(kind));
+    if is_any(&["A100", "A800"]) {
+        return GpuArchitecture::Ampere;
+    } else if is_any(&["B100", "B200", "B300"]) {
+        return GpuArchitecture::Blackwell;
+    } else if !is_any(&["H100", "H800", "H20"]) {
+        warnings.push(format!(
+            "{}: `{:.40}` is no known type of GPU, so NCCL chooses its algorithms as for an H100",
+            gpu.location(),
+            gpu.text.escape_debug().to_string()
+        ));
+    }
+    GpuArchitecture::Hopper
+}
+
 /// The links between GPUs and NVSwitches.
-#[derive(Default)]
 struct NvLinks<'a> {
+    architecture: GpuArchitecture,
     by_gpu: BTreeMap<NodeId, GpuLinks<'a>>,
 }
 
@@ -148,7 +165,7 @@ impl<'a> NvLinks<'a> {
             rate: Rate::default(),
             latency,
             nvls_efficiency: None,
-            architecture: GpuArchitecture::default(),
+            architecture: self.architecture,
         };
         let none = || GpuLinks { word, nv_switches: BTreeSet::new(), together };
         let links = self.by_gpu.entry(gpu).or_insert_with(none);

@@ -91,3 +91,14 @@ fn links_beyond_the_count_get_a_warning_in_simais_format_and_in_hpccs() {
         assert!(warnings(&format!("{text}0 9 100Gbps 1us 0\nFirst line: nodes\n")).is_empty());
     }
 }
+
+#[test]
+fn the_type_of_gpu_chooses_the_limits_of_nccls_tuner() {
+    use GpuArchitecture::*;
+    for (gpu, architecture) in
+        [("A100", Ampere), ("a800", Ampere), ("H20", Hopper), ("GB200", Blackwell), ("V9", Hopper)]
+    {
+        let topology = load(&TWO_SERVERS.replace("H100", gpu)).unwrap();
+        assert_eq!(topology.scale_up().unwrap().architecture, architecture, "{gpu}");
+    }
+}

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use super::section::{Section, Test};
 use super::streams::{self, Line};
-use super::{counters, nccl_tests, perftest};
+use super::{counters, environment, nccl_tests, perftest};
 use crate::Error;
 
 /// These bound the memory that one log takes, and the simulations that all of them ask for.
@@ -20,8 +20,6 @@ pub(super) struct Logs {
     pub counters: counters::Readings,
     /// The path MTUs that perftest reported.
     pub mtus: BTreeSet<u64>,
-    /// Whether NCCL reported any variable of its environment.
-    pub has_nccl_variables: bool,
     /// What was left out, and why.
     pub notes: Vec<String>,
 }
@@ -49,7 +47,6 @@ impl Logs {
         for (name, value) in counters {
             self.counters.entry(name.to_owned()).or_default().push(value);
         }
-        self.has_nccl_variables |= text.contains(" set by environment to ");
         self.tests.extend(tests);
         if self.tests.iter().map(|it| it.times.len()).sum::<usize>() > MAX_SIZES {
             let problem = format!("the tests have over {MAX_SIZES} sizes in all; give fewer");
@@ -84,6 +81,7 @@ impl Logs {
         }
         let failed = empty.iter().filter(|it| !it.body.is_empty());
         self.notes.extend(failed.map(|it| format!("{}: this table has no rows.", it.place())));
+        environment::add_to(&mut tests, text);
         Ok(tests.into_values().collect())
     }
 }

@@ -1,12 +1,14 @@
 //! Fits a few settings to measurements of the user's own rack. `docs/calibration.md` describes it for users.
 //!
 //! 1. `logs` cuts each file into `streams` and those into `section`s, which `nccl_tests` and `perftest` read.
+//!    Each collective gets the `environment` that it ran with.
 //! 2. The `rack` simulates one size of one test. Every other size is held out.
 //! 3. Each of the `stages` gives some tests and `parameter`s to `fit`, which leaves alone those that the tests
 //!    do not determine.
 //! 4. All sizes are simulated before and after, and the `counters` are compared, for the `outcome`.
 
 mod counters;
+mod environment;
 mod fit;
 mod logs;
 mod nccl_tests;
@@ -146,9 +148,6 @@ fn fit_and_compare(scenario: &Scenario, files: &[PathBuf]) -> Result<Calibration
         found.notes.extend(found.counters.is_empty().then(|| note.to_owned()));
         found.notes.extend(counters::note_on_readings(&logs.counters));
     }
-    let note = "A log shows variables of NCCL, which were not applied. Give the scenario the same; `config import` \
-                reads them from the log.";
-    found.notes.extend(logs.has_nccl_variables.then(|| note.to_owned()));
     Ok(found)
 }
 
@@ -166,6 +165,13 @@ fn points_of<'a>(
         }
         _ => Path::AcrossNetwork,
     };
+    let obstacle = environment::obstacle(test, rack)?;
+    notes.extend(match &obstacle {
+        Some(reason) => {
+            Some(format!("{}: nothing was fitted to this test, because {reason}.", test.place))
+        }
+        None => environment::note(test),
+    });
     let (mut points, mut limited_by_depth) = (Vec::new(), None);
     for (position, (&bytes, times)) in test.times.iter().enumerate() {
         let work = if position < MIN_SIZES { 0.0 } else { rack.work(test, bytes)? };
@@ -177,7 +183,8 @@ fn points_of<'a>(
             ));
             break;
         }
-        let is_modelled = path != Path::Bandwidth || bytes >= MIN_STREAMED_BYTES;
+        let is_modelled =
+            obstacle.is_none() && (path != Path::Bandwidth || bytes >= MIN_STREAMED_BYTES);
         let measured_ns = times.iter().sum::<f64>() / times.len() as f64;
         let mut is_fitted = position % 2 == 0 && work <= MAX_FITTED_WORK && is_modelled;
         if is_fitted && rack.may_wait_for_send_queue(test, bytes, measured_ns)? {
@@ -193,6 +200,7 @@ fn points_of<'a>(
         )
     }));
     let large = match path {
+        _ if obstacle.is_some() => return Ok(points),
         Path::InDomain => Path::LargeInDomain,
         Path::AcrossNetwork => Path::LargeAcrossNetwork,
         _ => return Ok(points),
@@ -201,7 +209,16 @@ fn points_of<'a>(
     if let Some((_, point)) = candidates.max_by_key(|&(position, _)| (position % 2 == 0, position))
     {
         point.path = large;
-        point.is_fitted = true;
+        point.is_fitted = path == Path::InDomain
+            || !rack.may_have_been_a_ring(test, point.bytes, point.measured_ns)?;
+        notes.extend((!point.is_fitted).then(|| {
+            format!(
+                "{}: the model takes a tree at {}, but the time is nearer to that of a ring, so this test gives no \
+                 NIC's rate. Measure with NCCL_ALGO=Ring, and put the command in the log or set `nccl.algo`.",
+                test.place,
+                Bytes(point.bytes)
+            )
+        }));
     }
     Ok(points)
 }
@@ -225,7 +242,9 @@ fn compare(rack: &Rack, points: &[Point<'_>], found: &mut Calibration) -> Result
     let Test { place, kind, .. } = points[0].test;
     let largest = sizes.last().expect("a test has a size");
     let [_, error] = largest.errors();
-    if error.abs() > MAX_QUIET_ERROR {
+    if error.abs() > MAX_QUIET_ERROR
+        && points.iter().any(|it| it.is_modelled || it.path == Path::Bandwidth)
+    {
         let suspects = match error > 0.0 {
             true => {
                 "NVLS across servers and SHARP, which are not modelled, also make a rack faster"

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use fabric_measure::Traffic;
 use fabric_model::ids::NodeId;
 use fabric_model::settings::Protocol;
-use fabric_model::workload::LoadKind;
+use fabric_model::workload::{LoadKind, Operation};
 use fabric_model::{Census, Fabric};
 use fabric_records::{MessageRow, Records, Status};
 use fabric_scenario::{Loader, Request, Resolved, Scenario};
@@ -26,6 +26,9 @@ const BURST: usize = 17;
 
 /// A real round trip may be this many times that of a scenario which has not been fitted yet.
 const ROUND_TRIP_DOUBT: f64 = 2.0;
+
+/// The choice of algorithm matters to a fit if a ring takes this many times as long as the tuner's choice.
+const MIN_RING_FACTOR: f64 = 1.0 + super::MAX_QUIET_ERROR / 100.0;
 
 /// A message takes the simulator about as long as this many link transmissions.
 const WORK_OF_MESSAGE: f64 = 100.0;
@@ -131,7 +134,8 @@ impl Rack {
         let files = self.resolved.files.iter().map(|(name, it)| (PathBuf::from(name), it.clone()));
         let mut files = Vec::from_iter(files);
         let text = Some(self.resolved.toml.clone());
-        let mut request = Request { text, sets: sets.to_vec(), ..Request::default() };
+        let sets = [&test.environment.sets, sets].concat();
+        let mut request = Request { text, sets, ..Request::default() };
         let priority = self.fabric.loads.first().map(|load| load.priority).unwrap_or_default();
         if let TestKind::Collective(operation, _) = test.kind {
             request.sets.push(format!(
@@ -200,6 +204,24 @@ impl Rack {
                 by_rate_ns.max(by_depth_ns)
             }
         })
+    }
+
+    /// Returns whether a `test` that took `measured_ns` at this size is nearer to a ring than to the faster algorithm
+    /// that the tuner chooses. Its log then cannot tell slow NICs from a ring that NCCL chose or was told to use.
+    pub fn may_have_been_a_ring(
+        &self,
+        test: &Test,
+        bytes: u64,
+        measured_ns: f64,
+    ) -> Result<bool, Error> {
+        let is_given = self.fabric.settings.nccl.algo.is_some()
+            || test.environment.sets.iter().any(|it| it.starts_with("nccl.algo="));
+        if is_given || !matches!(test.kind, TestKind::Collective(Operation::AllReduce, _)) {
+            return Ok(false);
+        }
+        let tuned_ns = self.time(test, bytes, &[])?;
+        let ring_ns = self.time(test, bytes, &["nccl.algo=ring".to_owned()])?;
+        Ok(ring_ns > tuned_ns * MIN_RING_FACTOR && measured_ns > (ring_ns * tuned_ns).sqrt())
     }
 
     /// Returns whether the send queues of a bandwidth `test` would keep its messages over `measured_ns`

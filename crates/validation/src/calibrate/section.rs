@@ -5,6 +5,7 @@ use std::fmt::Display;
 use std::path::Path;
 use std::str::SplitWhitespace;
 
+use fabric_config::import::NcclEnvironment;
 use fabric_model::units::Bytes;
 use fabric_model::workload::Operation;
 
@@ -21,6 +22,12 @@ pub(super) struct Test {
     pub kind: TestKind,
     /// The nanoseconds that one operation of each size took, each time that the size was run.
     pub times: BTreeMap<u64, Vec<f64>>,
+    /// The line of its last row.
+    pub last_line: usize,
+    /// For a collective, the variables with which it ran.
+    pub environment: NcclEnvironment,
+    /// Whether its log leaves it open which ranks shared a server.
+    pub has_doubtful_servers: bool,
 }
 
 #[derive(Debug, Clone, PartialEq)]
@@ -157,7 +164,7 @@ impl<'a> Section<'a> {
         kind: TestKind,
         rows: impl Iterator<Item = Result<(usize, u64, f64), Error>>,
     ) -> Result<Test, Error> {
-        let mut times = BTreeMap::<_, Vec<_>>::new();
+        let (mut times, mut last_line) = (BTreeMap::<_, Vec<_>>::new(), self.line);
         for row in rows {
             let (line, bytes, nanoseconds) = row?;
             if Bytes(bytes) > Bytes::MAX_INPUT {
@@ -167,7 +174,16 @@ impl<'a> Section<'a> {
                 return Err(self.bad_row(line, "measured 0"));
             }
             times.entry(bytes).or_default().push(nanoseconds);
+            last_line = last_line.max(line);
         }
-        Ok(Test { place: self.place(), kind, times })
+        let environment = NcclEnvironment::default();
+        Ok(Test {
+            place: self.place(),
+            kind,
+            times,
+            last_line,
+            environment,
+            has_doubtful_servers: false,
+        })
     }
 }

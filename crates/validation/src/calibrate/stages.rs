@@ -86,8 +86,8 @@ fn fit_protocols(
         }
     }
     // A test inside a domain has shown what it takes to start, so the rest is in the network's steps.
-    let knows_start =
-        path == Path::AcrossNetwork && points.iter().any(|it| it.path == Path::InDomain);
+    let knows_start = path == Path::AcrossNetwork
+        && points.iter().any(|it| it.path == Path::InDomain && it.is_modelled);
     for (protocol, own) in by_protocol {
         let shows_steps = path == Path::AcrossNetwork && (knows_start || !are_of_one_kind(&own));
         let start = (!knows_start).then_some(StartLatencyOf(protocol));

@@ -229,3 +229,72 @@ fn hw_counters_are_read_alone_and_after_a_path_or_a_label() {
         [("np_cnp_sent".to_owned(), vec![1.0, 2.0, 4.0])].into()
     );
 }
+
+/// Returns the table of an all-reduce whose four ranks print these servers and GPUs.
+fn table_on(places: [&str; 4]) -> String {
+    let place = |text: String, (rank, place)| {
+        text.replace(&format!("gpu1 device  {rank}\n"), &format!("{place}\n"))
+    };
+    places.iter().enumerate().fold(table(AllReduce), place)
+}
+
+#[test]
+fn a_gpu_that_comes_again_under_one_name_is_in_another_server() {
+    let [a, b] = ["gpu device 0 [0x18] A100", "gpu device 1 [0x2a] A100"];
+    let [first, second] = ["x device 0 [0x00]", "y device 0 [0x00]"];
+    let each_its_own = [1, 2, 3, 4].map(|it| format!("gpu device 0 [000{it}:00:00]"));
+    for (places, servers, is_in_doubt) in [
+        ([a, b, a, b], vec![2, 2], false),
+        ([a, a, b, b], vec![2, 2], false),
+        ([a; 4], vec![1; 4], false),
+        (each_its_own.each_ref().map(String::as_str), vec![4], false),
+        ([first, first, second, second], vec![2, 2], false),
+        ([first; 4], vec![4], true),
+    ] {
+        let test = read("x.log", &table_on(places)).tests.remove(0);
+        assert_eq!(test.kind, TestKind::Collective(AllReduce, servers), "{places:?}");
+        assert_eq!(test.has_doubtful_servers, is_in_doubt, "{places:?}");
+    }
+}
+
+#[test]
+fn each_table_has_the_variables_of_its_own_command() {
+    let (ring, plain) =
+        ("$ mpirun -x NCCL_ALGO=Ring ./all_reduce_perf -b 8", "$ mpirun ./all_reduce_perf -b 8");
+    let logged = "gpu1:7:7 [0] NCCL INFO NCCL_ALGO set by environment to ring";
+    for (before, expected) in [
+        ([ring, plain], ["ring", ""]),
+        ([plain, "root@a:~# NCCL_ALGO=Tree srun all_reduce_perf -b 8"], ["", "tree"]),
+        (["# NCCL_ALGO=Ring ./all_reduce_perf -b 8", plain], ["ring", ""]),
+        (
+            ["mpirun -np 4 \\\n -x NCCL_ALGO=Ring \\\n -H a,b \\\n all_reduce_perf -b 8", plain],
+            ["ring", ""],
+        ),
+        ([&format!("$ export NCCL_ALGO=Ring\n{plain}"), plain], ["ring", "ring"]),
+        (["+ export NCCL_ALGO=Ring", "+ unset NCCL_ALGO"], ["ring", ""]),
+        ([logged, ""], ["ring", ""]),
+        ([ring, ""], ["ring", "?"]),
+        ([&format!("{ring}\n{plain}"), plain], ["?", ""]),
+        (
+            [
+                "$ mpirun -x NCCL_ALGO=$a all_reduce_perf -b 8",
+                "$ mpirun -x NCCL_ALGO all_reduce_perf -b 8",
+            ],
+            ["?", "?"],
+        ),
+    ] {
+        for label in ["", "0: "] {
+            let text =
+                before.map(|it| format!("{it}\n{}", labelled(&table(AllReduce), label))).concat();
+            let algorithm = |test: &super::section::Test| match &test.environment.sets[..] {
+                _ if test.environment.unknown.contains("ALGO") => "?".to_owned(),
+                sets => sets.concat().replace("nccl.algo=", ""),
+            };
+            assert_eq!(
+                Vec::from_iter(read("x.log", &text).tests.iter().map(algorithm)),
+                expected,
+                "{text}"
+            );
+        }
+    }
+}

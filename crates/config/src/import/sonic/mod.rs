@@ -1,6 +1,6 @@
 //! Reads the configuration of SONiC switches.
 //!
-//! This file decides which switch each file is for. `classes`, `buffers`, `queues` and `ecn` then turn the
+//! `owners` decides which switch each file is for. `classes`, `buffers`, `queues`, `ecn` and `watchdog` then turn the
 //! tables of the ports that have cables into settings.
 
 mod buffers;
@@ -8,10 +8,12 @@ mod classes;
 mod config_db;
 mod ecn;
 mod lookup;
+mod owners;
 mod port;
 mod profiles;
 mod queues;
 mod unread;
+mod watchdog;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -27,11 +29,13 @@ pub(super) use port::SwitchPort;
 pub(super) use queues::{OtherQueues, queues};
 
 use super::cable::{Cable, End, Plan, natural_key};
+use super::device_names::DeviceNames;
 use super::input::{Error, Source};
 use super::notes::{Notes, some_of};
 use super::tally::commonest;
 use config_db::ConfigDb;
 use lookup::Lookup;
+use owners::Owners;
 use port::Switch;
 use profiles::LosslessProfile;
 
@@ -67,6 +71,8 @@ pub(super) struct Switches<'a> {
     own: BTreeMap<String, Switch<'a>>,
     /// What applies to a switch that has no file of its own.
     common: Option<Switch<'a>>,
+    /// The devices of the graphs and lists, and the switches that have files.
+    devices: DeviceNames,
 }
 
 /// One file, parsed on its own to see whose it is.
@@ -92,28 +98,6 @@ impl<'a> File<'a> {
         // A switch that has not been named calls itself `sonic`.
         let hostname = hostname.filter(|name| !["", "sonic", "localhost"].contains(&name.as_str()));
         Ok(Self { source, hostname, neighbours, is_whole: port::is_whole(&db), json })
-    }
-
-    /// Returns the name of its switch, or `None` if it is for all. `known` has the names of all devices.
-    fn owner(&self, known: &BTreeSet<&String>, cabled: &BTreeSet<&String>) -> Option<String> {
-        let path = &self.source.path;
-        let in_path =
-            || known.iter().filter(|name| path_names(path, name)).max_by_key(|it| it.len());
-        let short = |name: &str| name.split('.').next().map(str::to_lowercase);
-        match &self.hostname {
-            Some(name) if cabled.is_empty() || cabled.contains(name) => Some(name.clone()),
-            Some(name) => {
-                let alike = cabled.iter().find(|it| short(it) == short(name));
-                Some(alike.or_else(in_path).map_or(name, |it| it).clone())
-            }
-            None => in_path().map(|&name| name.clone()).or_else(|| {
-                let stem = path.file_stem()?.to_str()?.replace("config_db", "");
-                let stem = Some(stem.trim_matches(['-', '_', '.'])).filter(|it| !it.is_empty());
-                let name =
-                    stem.or_else(|| path.parent()?.file_name()?.to_str()).unwrap_or(NAMELESS);
-                (self.is_whole && !self.neighbours.is_empty()).then(|| name.to_owned())
-            }),
-        }
     }
 }
 
@@ -178,42 +162,6 @@ fn note_overruled(pairs: &BTreeSet<(&Path, &Path)>, notes: &mut Notes) {
     }
 }
 
-/// Returns the table of headroom that is named after the switch `name`, or else is in one of the `folders`
-/// of its files, or else comes first.
-fn lookup_for<'a>(
-    name: Option<&String>,
-    folders: &[Option<&Path>],
-    lookups: &[&'a Source],
-) -> Option<&'a Source> {
-    let is_its_own = |it: &&&Source| name.is_some_and(|name| path_names(&it.path, name));
-    let is_beside = |it: &&&Source| folders.contains(&it.path.parent());
-    lookups.iter().find(is_its_own).or(lookups.iter().find(is_beside)).or(lookups.first()).copied()
-}
-
-/// Notes those of the `lookups` whose text is not among the `used` ones.
-fn note_unused(lookups: &[&Source], used: &BTreeSet<&String>, notes: &mut Notes) {
-    let unused = lookups.iter().filter(|source| !used.contains(&source.text));
-    let unused = Vec::from_iter(unused.map(|source| source.path.display()));
-    if !unused.is_empty() {
-        notes.check(format!(
-            "No switch uses these tables of headroom, which differ from those that are used: {}.",
-            some_of(unused)
-        ));
-    }
-}
-
-/// Returns whether the folder of `path` is called `name`, or its file has that name as a word of its own.
-fn path_names(path: &Path, name: &str) -> bool {
-    let stem = path.file_stem().unwrap_or_default().to_string_lossy();
-    let is_word = |(at, _): (usize, _)| {
-        !stem[..at].ends_with(char::is_alphanumeric)
-            && !stem[at + name.len()..].starts_with(char::is_alphanumeric)
-    };
-    let folder = path.parent().and_then(Path::file_name);
-    !name.is_empty()
-        && (folder.is_some_and(|folder| folder == name) || stem.match_indices(name).any(is_word))
-}
-
 impl<'a> Switches<'a> {
     /// Reads the JSON `sources` and the `lookups`. The `plans` say which devices there are.
     pub fn read(
@@ -225,46 +173,46 @@ impl<'a> Switches<'a> {
         let mut files: Vec<_> = sources.map(|it| File::read(it, notes)).try_collect()?;
         // A patch changes a whole configuration, in whatever order the two were given.
         files.sort_by_key(|file| !file.is_whole);
-        let planned = plans.iter().flat_map(Plan::names);
-        let cabled =
-            BTreeSet::from_iter(planned.chain(files.iter().flat_map(|file| &file.neighbours)));
-        let hostnames = files.iter().filter_map(|file| file.hostname.as_ref());
-        let known = cabled.iter().copied().chain(hostnames).collect();
-        let owners = Vec::from_iter(files.iter().map(|file| file.owner(&known, &cabled)));
-        check_one_whole_each(&files, &owners)?;
-
         let lookups = Vec::from_iter(lookups);
-        let (mut next, mut overruled, mut used) =
-            (ConfigDb::default(), BTreeSet::new(), BTreeSet::new());
-        let mut switch = |name: Option<&String>| {
+        let planned = BTreeSet::from_iter(plans.iter().flat_map(Plan::names));
+        let owners = Owners::of(&files, &lookups, &planned)?;
+        check_one_whole_each(&files, &owners.of_files)?;
+
+        let shared = files.iter().zip(&owners.of_files).filter(|(_, owner)| owner.is_none());
+        let shared = Vec::from_iter(shared.map(|(file, _)| file.source.path.display()));
+        let named = owners.of_files.iter().chain(&owners.of_lookups).flatten();
+        let mut names = BTreeSet::from_iter(named.map(Some));
+        if !shared.is_empty() || (files.is_empty() && owners.of_lookups.contains(&None)) {
+            names.insert(None);
+        }
+        let (mut next, mut overruled, mut all) = (ConfigDb::default(), BTreeSet::new(), Vec::new());
+        for &name in &names {
             let mut db = std::mem::take(&mut next);
-            let mut folders = Vec::new();
-            for (file, owner) in
-                files.iter().zip(&owners).filter(|it| it.1.is_none() || it.1.as_ref() == name)
-            {
-                db.apply(&file.json, file.source)?;
-                folders.extend(owner.as_ref().map(|_| file.source.path.parent()));
+            for (file, owner) in files.iter().zip(&owners.of_files) {
+                if owner.is_none() || owner.as_ref() == name {
+                    db.apply(&file.json, file.source)?;
+                }
             }
             next = db.for_next_switch();
             overruled.append(&mut db.overruled);
-            let lookup = lookup_for(name, &folders, &lookups);
-            used.extend(lookup.map(|source| &source.text));
-            Ok(Switch::new(db, lookup.map(Lookup::read).transpose()?))
-        };
-        let mut own = BTreeMap::new();
-        for name in owners.iter().flatten().unique() {
-            own.insert(name.clone(), switch(Some(name))?);
+            all.push(Switch::new(db));
         }
         for &source in &lookups {
             Lookup::read(source)?;
         }
-        let shared = files.iter().zip(&owners).filter(|(_, owner)| owner.is_none());
-        let shared = Vec::from_iter(shared.map(|(file, _)| file.source.path.display()));
-        let is_common = !shared.is_empty() || (own.is_empty() && !lookups.is_empty());
-        let mut common = is_common.then(|| switch(None)).transpose()?;
-        check_no_backup(&files, &owners, &overruled)?;
+        check_no_backup(&files, &owners.of_files, &overruled)?;
         note_overruled(&overruled, notes);
-        note_unused(&lookups, &used, notes);
+
+        let models = names.iter().copied().zip(all.iter().map(Switch::model)).collect();
+        let tables = owners.lookups(&files, &lookups, &models, notes);
+        let (mut own, mut common) = (BTreeMap::new(), None);
+        for ((name, mut switch), table) in names.into_iter().zip(all).zip(tables) {
+            switch.lookup = table.map(Lookup::read).transpose()?;
+            match name {
+                Some(name) => _ = own.insert(name.clone(), switch),
+                None => common = Some(switch),
+            }
+        }
 
         let is_planned = plans.iter().any(|plan| !plan.cables.is_empty());
         if own.is_empty() && !is_planned {
@@ -275,19 +223,30 @@ impl<'a> Switches<'a> {
                 some_of(shared)
             ));
         }
+        let neighbours = BTreeSet::from_iter(files.iter().flat_map(|file| &file.neighbours));
         let is_stray = |(name, switch): (&String, &Switch)| {
-            !cabled.contains(name) && !switch.db.has_table("DEVICE_NEIGHBOR")
+            let is_cabled = planned.contains(name) || neighbours.contains(name);
+            !is_cabled && !switch.db.has_table("DEVICE_NEIGHBOR")
         };
-        if is_planned
-            && own.iter().all(is_stray)
-            && let Some((name, switch)) = own.pop_first()
-        {
-            notes.assumed(format!(
-                "No cable ends at {name}, so its configuration is that of every switch."
-            ));
-            common = Some(switch);
+        if is_planned && own.iter().all(is_stray) {
+            if own.len() > 1 {
+                return Err(Error::of_all(
+                    format!(
+                        "no cable ends at any of the switches that have files: {}",
+                        some_of(own.keys())
+                    ),
+                    "give each a `hostname`, or a folder, with its name in the graph, or give one file for all",
+                ));
+            }
+            if let Some((name, switch)) = own.pop_first() {
+                notes.assumed(format!(
+                    "No cable ends at {name}, so its configuration is that of every switch."
+                ));
+                common = Some(switch);
+            }
         }
-        Ok(Self { own, common })
+        let devices = planned.into_iter().chain(own.keys()).collect();
+        Ok(Self { own, common, devices })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -344,6 +303,10 @@ impl<'a> Switches<'a> {
                     (Some(local), None) => (local.text, key),
                     (None, None) => continue,
                 };
+                let peer = match self.devices.fitting(peer)[..] {
+                    [device] => device,
+                    _ => peer,
+                };
                 let far =
                     End::new(peer, field("port").map(|it| it.text).filter(|it| !it.is_empty()));
                 cables.push(Cable::between(far, End::new(name, Some(local))));
@@ -353,11 +316,27 @@ impl<'a> Switches<'a> {
         Ok(all)
     }
 
-    /// Puts the port's own name first if `end` calls it by its alias, such as `etp1`.
-    pub fn replace_alias(&self, end: &mut End) {
-        if let Some(name) = self.own.get(&end.device).and_then(|switch| switch.name_of(end.port()))
-        {
-            end.ports[0] = name.to_owned();
+    /// Gives their own names to the ports that `cables` call by their aliases, such as `etp1`, on the devices that
+    /// are `wanted`.
+    ///
+    /// One port's alias can be another's name, as `Ethernet32` is on some of Arista's switches. It is taken for the
+    /// alias if the other cables of that switch use aliases.
+    pub fn replace_aliases(&self, cables: &mut [Cable], is_wanted: impl Fn(&str) -> bool) {
+        let ends = cables.iter_mut().flat_map(|cable| &mut cable.ends);
+        let ends = ends.filter(|end| is_wanted(&end.device));
+        for (device, ends) in ends.into_group_map_by(|end| end.device.clone()) {
+            let Some(switch) = self.of(&device) else { continue };
+            let meanings =
+                |end: &End| (switch.has_port(end.port()), switch.port_with_alias(end.port()));
+            let uses_aliases = ends.iter().any(|end| matches!(meanings(end), (false, Some(_))))
+                && !ends.iter().any(|end| matches!(meanings(end), (true, None)));
+            for end in ends {
+                if let (is_name, Some(port)) = meanings(end)
+                    && (uses_aliases || !is_name)
+                {
+                    end.ports[0] = port.to_owned();
+                }
+            }
         }
     }
 

@@ -1,6 +1,6 @@
 //! One SONiC switch, and the view of its tables from one of its ports.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use fabric_model::ids::Priority;
@@ -19,8 +19,9 @@ pub(super) struct Switch<'a> {
     pub lookup: Option<Lookup<'a>>,
     /// Whether the files are all of its configuration, so that what they lack is turned off.
     pub is_whole: bool,
-    /// The name of each port, under that name and under its alias.
-    names: BTreeMap<String, String>,
+    names: BTreeSet<String>,
+    /// The name of each port that has an alias, under that alias.
+    aliases: BTreeMap<String, String>,
     /// The port that stands in for any that the files lack.
     usual_port: String,
     /// Whether any port's `admin_status` is given.
@@ -39,7 +40,7 @@ impl<'a> Switch<'a> {
         Some(field("hwsku").or(field("platform"))?.text)
     }
 
-    pub fn new(db: ConfigDb<'a>, lookup: Option<Lookup<'a>>) -> Self {
+    pub fn new(db: ConfigDb<'a>) -> Self {
         let tables = ["PORT", "PORT_QOS_MAP", "DEVICE_NEIGHBOR", "BUFFER_PG", "QUEUE"];
         let lengths = || db.keys("CABLE_LENGTH").flat_map(|group| db.fields("CABLE_LENGTH", group));
         let keys =
@@ -48,8 +49,9 @@ impl<'a> Switch<'a> {
         let ports = Vec::from_iter(keys.chain(lengths()).filter(is_port).unique());
         let aliases =
             ports.iter().filter_map(|&port| Some((db.get("PORT", port, "alias")?.text, port)));
-        let names = aliases.chain(ports.iter().map(|&port| (port, port)));
-        let names = names.map(|(alias, port)| (alias.to_owned(), port.to_owned())).collect();
+        let aliases = aliases.filter(|(alias, _)| !alias.is_empty());
+        let aliases = aliases.map(|(alias, port)| (alias.to_owned(), port.to_owned())).collect();
+        let names = ports.iter().map(|&port| port.to_owned()).collect();
 
         let kind = |port: &&str| {
             let field = |table, name| db.get(table, port, name).map(|it| it.text);
@@ -70,17 +72,37 @@ impl<'a> Switch<'a> {
             ports.iter().any(|port| db.get("PORT", port, "admin_status").is_some());
         // The host name was read from the file, before that was merged with others.
         db.get("DEVICE_METADATA", "localhost", "hostname");
-        Self { is_whole: is_whole(&db), db, lookup, names, usual_port, has_admin_status }
+        Self {
+            is_whole: is_whole(&db),
+            db,
+            lookup: None,
+            names,
+            aliases,
+            usual_port,
+            has_admin_status,
+        }
     }
 
     /// Returns the name of the port that has this name or alias.
     pub fn name_of(&self, port: &str) -> Option<&str> {
-        self.names.get(port).map(String::as_str).filter(|_| !port.is_empty())
+        self.names
+            .get(port)
+            .or(self.aliases.get(port))
+            .map(String::as_str)
+            .filter(|_| !port.is_empty())
+    }
+
+    pub fn has_port(&self, name: &str) -> bool {
+        self.names.contains(name)
+    }
+
+    pub fn port_with_alias(&self, alias: &str) -> Option<&str> {
+        self.aliases.get(alias).map(String::as_str)
     }
 
     /// Iterates over the names of its ports, in order.
     pub fn ports(&self) -> impl Iterator<Item = &str> {
-        self.names.values().map(String::as_str).unique().sorted_by_cached_key(|it| natural_key(it))
+        self.names.iter().map(String::as_str).sorted_by_cached_key(|it| natural_key(it))
     }
 
     pub fn is_down(&self, port: &str, notes: &mut Notes) -> Result<bool, Error> {
@@ -148,6 +170,11 @@ impl<'a> SwitchPort<'a> {
     /// Looks up a field in this port's row of `table`.
     pub(super) fn get(&self, table: &str, field: &str) -> Option<Value<'a>> {
         self.db().get(table, self.name, field)
+    }
+
+    /// Iterates over the names of the fields in this port's row of `table`.
+    pub(super) fn fields(&self, table: &str) -> impl Iterator<Item = &'a str> + use<'a> {
+        self.db().fields(table, self.name)
     }
 
     /// Looks up a field in the row of `table` for one of this port's queues or priority groups.

@@ -1,19 +1,19 @@
-//! What happens at a switch's egress queues: scheduling, limits on lossy packets, trimming,
-//! and the PFC watchdog.
+//! What happens at a switch's egress queues: scheduling, limits on lossy packets, and trimming.
 
 use std::collections::BTreeMap;
 use std::fmt;
 
 use fabric_model::Fabric;
 use fabric_model::ids::{Priority, PrioritySet};
-use fabric_model::units::{Bytes, Duration, Rate};
+use fabric_model::units::{Bytes, Rate};
 use itertools::Itertools;
 
-use super::classes::{BUFFER_PROFILE, Classes, listed, trims};
+use super::classes::{BUFFER_PROFILE, Classes, trims};
 use super::config_db::Value;
 use super::ecn::describe_ecn;
 use super::port::SwitchPort;
 use super::profiles::Threshold;
+use super::watchdog::describe_watchdog;
 use crate::classes::all;
 use crate::import::draft::{Draft, list};
 use crate::import::hardware::Chip;
@@ -24,9 +24,6 @@ use crate::import::tally::{SwitchTally, Tally};
 
 /// A threshold that no queue reaches.
 pub(super) const NEVER: Bytes = Bytes(1_000_000_000_000);
-
-/// The timers of SONiC's watchdog as it ships, in ms.
-const USUAL_WATCHDOG_MILLIS: u64 = 200;
 
 /// How the queues other than RoCE's are read for trimming.
 #[derive(Clone, Copy, PartialEq)]
@@ -172,67 +169,6 @@ fn describe_lossy_limit(
     if !tally.decide("The dynamic_th of lossy queues", notes).write(draft, set) {
         notes.assumed("A lossy queue may take as much of the buffer as is still free.");
     }
-    Ok(())
-}
-
-fn describe_watchdog(
-    ports: &[SwitchPort],
-    classes: &Classes,
-    draft: &mut Draft,
-    notes: &mut Notes,
-) -> Result<(), Error> {
-    let mut tally = Tally::of("port");
-    for port in ports {
-        let millis =
-            |field| port.get("PFC_WD", field).map(|it| it.number(1..=60_000_u64)).transpose();
-        let action = port
-            .get("PFC_WD", "action")
-            .map(|it| it.one_of(&["drop", "forward", "alert"]))
-            .transpose()?;
-        let is_unwatched =
-            listed(port, "pfcwd_sw_enable")?.is_some_and(|it| it.and(classes.lossless).is_empty());
-        let (detection, restoration) = (millis("detection_time")?, millis("restoration_time")?);
-        let timers = match (detection, action.unwrap_or("drop")) {
-            _ if is_unwatched => None,
-            (Some(detection), action @ ("drop" | "forward")) => {
-                Some((action, [detection, restoration.unwrap_or(detection)]))
-            }
-            (Some(_), action) => {
-                notes.left_out(format!(
-                    "The watchdog's action `{action}`. Those ports have no watchdog in the model."
-                ));
-                None
-            }
-            (None, _) if port.switch.is_whole || port.db().has_table("PFC_WD") => None,
-            (None, _) => continue,
-        };
-        tally.add(port, Some(timers));
-    }
-    let show = |timers: &Option<(&str, [u64; 2])>| {
-        timers.map_or("no watchdog".to_owned(), |(action, [detection, restoration])| {
-            format!(
-                "`{action}` with detection in {detection} ms and restoration in {restoration} ms"
-            )
-        })
-    };
-    let (timers, origin) = match tally.decide_showing("The PFC watchdog", show, notes) {
-        Some(timers) => (timers, "PFC_WD"),
-        None => {
-            notes.assumed(format!("The PFC watchdog drops a queue's packets after {USUAL_WATCHDOG_MILLIS} ms, as SONiC's does."));
-            (Some(("drop", [USUAL_WATCHDOG_MILLIS; 2])), "assumed")
-        }
-    };
-    let Some((action, millis)) = timers else {
-        notes.check(
-            "No PFC watchdog is in force, so a deadlock or a pause storm would last for ever.",
-        );
-        draft.set_text("watchdog.action", "off", "PFC_WD watches no port");
-        return Ok(());
-    };
-    let [detection, restoration] = millis.map(Duration::from_millis);
-    draft.set_text("watchdog.action", action, origin);
-    draft.set_text("watchdog.detection_time", detection, origin);
-    draft.set_text("watchdog.restoration_time", restoration, origin);
     Ok(())
 }
 

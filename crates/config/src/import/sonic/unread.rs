@@ -27,7 +27,10 @@ pub(super) fn note<'a>(switches: impl Iterator<Item = &'a ConfigDb<'a>>, notes: 
         let rows_in_use = BTreeSet::from_iter(fields.iter().filter(|it| it.2).map(|it| it.0));
         for (key, name, is_read) in fields {
             *keys.entry(key).or_default() |= is_read;
-            if rows_in_use.contains(key) {
+            // A row for the whole switch has fields of its own, which no port's row reports.
+            if rows_in_use.contains(key)
+                || (key.eq_ignore_ascii_case("global") && !rows_in_use.is_empty())
+            {
                 *names.entry(name).or_default() |= is_read;
             }
         }

@@ -81,7 +81,7 @@ fn untitled_program(section: &Section<'_>, rows: &[Row]) -> Result<Program, Erro
     let fitting = |named: &[Program]| {
         Vec::from_iter(possible.iter().copied().filter(|it| named.contains(it)))
     };
-    let (commands, mentions) = commands_and_mentions(section);
+    let (commands, mentions) = commands_and_mentions(section.introduction());
     let of_file = named_in(&section.file_name());
     let refuse = |problem: &str| {
         Err(section.error(format!(
@@ -111,12 +111,17 @@ fn untitled_program(section: &Section<'_>, rows: &[Row]) -> Result<Program, Erro
     }
 }
 
-/// Returns the programs that are run before a table, by a shell or with options, and those that are only named.
+/// Returns whether `line` runs one of the programs.
+pub(in crate::calibrate) fn is_command(line: &str) -> bool {
+    !commands_and_mentions(std::iter::once(line)).0.is_empty()
+}
+
+/// Returns the programs that these `lines` run, by a shell or with options, and those that are only named.
 /// The output of a build, which names object files, counts for nothing.
-fn commands_and_mentions(section: &Section<'_>) -> (Vec<Program>, Vec<Program>) {
+fn commands_and_mentions<'a>(lines: impl Iterator<Item = &'a str>) -> (Vec<Program>, Vec<Program>) {
     let (mut commands, mut mentions) = (Vec::new(), Vec::new());
     let is_of_build = |line: &str| line.split_whitespace().any(|it| it.ends_with(".o"));
-    for line in section.introduction().filter(|it| it.contains("_perf") && !is_of_build(it)) {
+    for line in lines.filter(|it| it.contains("_perf") && !is_of_build(it)) {
         let (mut words, mut previous) = (line.split_whitespace().peekable(), "");
         while let Some(word) = words.next() {
             let file = word.rsplit('/').next().unwrap_or(word);

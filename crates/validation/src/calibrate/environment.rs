@@ -1,0 +1,168 @@
+//! The variables of NCCL with which each collective of a log ran, and what they keep a calibration from repeating.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use fabric_config::import::NcclEnvironment;
+use fabric_model::settings::Algorithms;
+use fabric_model::workload::Operation;
+
+use super::nccl_tests::is_command;
+use super::rack::Rack;
+use super::section::{Test, TestKind};
+use super::streams::{Line, lines_of};
+use crate::Error;
+
+/// A test's variables are sought in this many different lines, and so are those that earlier tests leave it.
+const MAX_LINES: usize = 200;
+
+/// Gives each collective among the `tests` of a log its variables. The tests are keyed by their headers' lines.
+///
+/// A test has those in the lines since the table before it, and those that any earlier line exports. If it is not
+/// clear which command ran it, the variables in which the commands differ are unknown.
+pub(super) fn add_to(tests: &mut BTreeMap<usize, Test>, text: &str) {
+    let lines = Vec::from_iter(
+        lines_of(text).filter(|it| it.text.contains("NCCL_") || is_command(it.text)),
+    );
+    let until = |line: usize| lines.partition_point(|it| it.number <= line);
+    let collectives = tests.iter_mut().filter(|it| matches!(it.1.kind, TestKind::Collective(..)));
+    let (mut ends, mut exports, mut start) = (BTreeSet::new(), Vec::new(), 0);
+    let mut of_last_command = NcclEnvironment::default();
+    for (&header, test) in collectives {
+        // The tables of several processes may be mixed, so the one before it is the last that has ended.
+        let after = ends.range(..header).next_back().map_or(0, |&end| until(end));
+        ends.insert(test.last_line);
+        exports.extend(lines[start..after].iter().filter(|it| outlasts_command(it)).copied());
+        exports.drain(..exports.len().saturating_sub(MAX_LINES));
+        start = after;
+
+        let own = distinct(&lines[after..until(test.last_line)]);
+        let read = |earlier: &[Line], lines: &[Line]| {
+            let lasting = earlier.iter().filter(|it| outlasts_command(it));
+            NcclEnvironment::of(&String::from_iter(
+                exports.iter().chain(lasting).chain(lines).map(as_command),
+            ))
+        };
+        let is_before_table = |&at: &usize| own[at].number < header && is_command(own[at].text);
+        let commands = Vec::from_iter((0..own.len()).filter(is_before_table));
+        let (earlier, last) = own.split_at(commands.iter().nth_back(1).map_or(0, |at| at + 1));
+        test.environment = read(earlier, last);
+        let rival = match commands[..] {
+            [] => of_last_command.clone(),
+            [first, ..] => read(&[], &own[..=first]),
+        };
+        let is_logged = |name: &str| {
+            let words = format!("NCCL_{name} set by environment");
+            own.iter().any(|it| it.text.contains(&words))
+        };
+        let values = &test.environment.values;
+        let differing = rival
+            .values
+            .iter()
+            .filter(|&(name, it)| values.get(name) != Some(it) && !is_logged(name));
+        let open = rival.unknown.iter().filter(|&name| !values.contains_key(name));
+        let unknown = Vec::from_iter(differing.map(|it| it.0).chain(open).cloned());
+        if !commands.is_empty() {
+            of_last_command = test.environment.clone();
+            of_last_command.unknown.extend(unknown.iter().cloned());
+        }
+        test.environment.unknown.extend(unknown);
+    }
+}
+
+/// Returns the first of the `lines` that matter. Every rank logs the same variables, so those are taken once.
+fn distinct<'a>(lines: &[Line<'a>]) -> Vec<Line<'a>> {
+    let mut logged = BTreeSet::new();
+    let is_new = |line: &&Line<'a>| match line.text.split_once("NCCL INFO ") {
+        Some((_, message)) => message.contains(" set by environment to ") && logged.insert(message),
+        None => !line.text.contains("NCCL WARN "),
+    };
+    lines.iter().filter(is_new).take(MAX_LINES).copied().collect()
+}
+
+fn outlasts_command(line: &Line) -> bool {
+    line.text.split([' ', ';']).any(|word| word == "export" || word == "unset")
+}
+
+/// Returns a `line` as a line of a script. Root's prompt, or a `#` before the command of a test, begins no comment.
+fn as_command(line: &Line) -> String {
+    let text = line.text.trim_end_matches('\\');
+    let after_mark = text.strip_prefix('#').filter(|_| is_command(text));
+    format!("{}\n", after_mark.unwrap_or(text))
+}
+
+/// Returns why the model cannot repeat a `test` on the `rack`, if it cannot. Nothing may then be fitted to it.
+pub(super) fn obstacle(test: &Test, rack: &Rack) -> Result<Option<String>, Error> {
+    let TestKind::Collective(operation, ranks) = &test.kind else { return Ok(None) };
+    let (NcclEnvironment { values, unknown, .. }, nccl) =
+        (&test.environment, &rack.fabric.settings.nccl);
+    if test.has_doubtful_servers {
+        return Ok(Some(
+            "its ranks all print one server's name and the same GPU, so it may have run on one server or on \
+             several. Give each server its own name in the `Rank` lines"
+                .to_owned(),
+        ));
+    }
+    for (name, key, is_given) in
+        [("ALGO", "algo", nccl.algo.is_some()), ("PROTO", "proto", nccl.proto.is_some())]
+    {
+        if unknown.contains(name) && (!is_given || values.contains_key(name)) {
+            return Ok(Some(format!(
+                "the log does not show which NCCL_{name} it ran with. Put its own command, with the value, before \
+                 its table, or run it with NCCL_DEBUG=INFO, or set `nccl.{key}`"
+            )));
+        }
+    }
+    let hosts = rack.hosts(test)?;
+    let topology = &rack.fabric.topology;
+    let crosses_network = hosts[1..].iter().any(|&it| !topology.share_domain(hosts[0], it));
+    let uses_domain = hosts[1..].iter().any(|&it| topology.share_domain(hosts[0], it));
+    let nics = hosts[..ranks[0]].iter().filter(|&&it| topology.has_nic(it)).count();
+    let changes_path = |name: &str, value: &str| match name {
+        "ALGO" => value.parse().is_ok_and(|allowed| !is_modelled(allowed, *operation)),
+        "P2P_DISABLE" => uses_domain && value == "1",
+        "P2P_LEVEL" => uses_domain && (value == "0" || value.eq_ignore_ascii_case("LOC")),
+        "MNNVL_ENABLE" => {
+            value == "0" && ranks.len() > 1 && topology.share_domain(hosts[0], hosts[ranks[0]])
+        }
+        "IB_DISABLE" => crosses_network && value == "1",
+        "NET" => crosses_network && value.eq_ignore_ascii_case("socket"),
+        "IB_HCA" => crosses_network && listed_nics(value).is_some_and(|listed| listed < nics),
+        _ => false,
+    };
+    Ok(values.iter().find(|(name, value)| changes_path(name, value)).map(|(name, value)| {
+        format!("it ran with NCCL_{name}={value:.60}, which the model cannot follow. Run it without that")
+    }))
+}
+
+fn is_modelled(allowed: Algorithms, operation: Operation) -> bool {
+    match operation {
+        Operation::AllReduce => !allowed.of_all_reduce().is_empty(),
+        _ => !allowed.others_without_ring().contains(&&*operation.to_string().replace('-', "")),
+    }
+}
+
+/// Returns how many NICs a `list` in `NCCL_IB_HCA` names, unless it excludes some or has a prefix such as `mlx5`.
+fn listed_nics(list: &str) -> Option<usize> {
+    let names = list.trim_start_matches('=').split(',').filter_map(|it| it.split(':').next());
+    let names = BTreeSet::from_iter(names);
+    let is_numbered =
+        |name: &&str| name.rsplit_once('_').is_some_and(|it| it.1.parse::<u32>().is_ok());
+    (!list.starts_with('^') && names.iter().all(is_numbered)).then_some(names.len())
+}
+
+/// Returns a note on the variables of a `test`, if it has any.
+pub(super) fn note(test: &Test) -> Option<String> {
+    let NcclEnvironment { sets, unknown, .. } = &test.environment;
+    let applied = (!sets.is_empty()).then(|| {
+        format!(
+            "Its variables of NCCL were simulated as {}, which the fitted file leaves out.",
+            sets.join(", ")
+        )
+    });
+    let open = (!unknown.is_empty()).then(|| {
+        let names = Vec::from_iter(unknown.iter().take(12).map(|it| format!("NCCL_{it:.40}")));
+        format!("The log does not show its value of {}.", names.join(", "))
+    });
+    let sentences = Vec::from_iter(applied.into_iter().chain(open));
+    (!sentences.is_empty()).then(|| format!("{}: {}", test.place, sentences.join(" ")))
+}
