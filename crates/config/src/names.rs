@@ -41,8 +41,12 @@ impl PortNames {
         }
         // Two NICs of a server may have been given the same name, and only the first can keep it.
         let mut kept = BTreeSet::new();
+        let step = gpus_per_nic(topology);
         let of_node = |node| {
-            let (device, usual) = (device(topology, node), usual_names(topology, node, style));
+            let (device, usual) = (
+                device(topology, node),
+                usual_names(topology, node, part(topology, node, step), style),
+            );
             let (taken, mut next) = (taken.get_mut(&device).expect("it was added"), 0);
             let name = |port: PortId| {
                 let given = topology.given_port_name(node, port);
@@ -95,9 +99,13 @@ impl PortStyle {
 ///
 /// A plain host has `eth0`, `eth1` and so on. A GPU server has `nic0`, `nic1` and so on, or `nic0p0`
 /// and `nic0p1` for a NIC with several ports.
-fn usual_names(topology: &Topology, node: NodeId, style: PortStyle) -> impl Fn(usize) -> String {
-    let (ports, part, is_host) =
-        (topology.ports(node), part(topology, node), topology.is_host(node));
+fn usual_names(
+    topology: &Topology,
+    node: NodeId,
+    part: Option<(&str, u32)>,
+    style: PortStyle,
+) -> impl Fn(usize) -> String {
+    let (ports, is_host) = (topology.ports(node), topology.is_host(node));
     // Cages for up to 200 Gb/s have four lanes, and those for faster ports have eight.
     let lanes = if ports.iter().any(|it| it.cable.rate > Rate::from_gbps(200.0)) { 8 } else { 4 };
     move |index| match (part, style) {
@@ -109,11 +117,19 @@ fn usual_names(topology: &Topology, node: NodeId, style: PortStyle) -> impl Fn(u
     }
 }
 
-/// Returns whether `node` is a "nic" of a server or a "gpu" without one, and its number there.
-pub fn part(topology: &Topology, node: NodeId) -> Option<(&'static str, u32)> {
-    match topology.name(node) {
-        NodeName::Nic(_, nic) | NodeName::GivenNic(_, nic) => Some(("nic", nic)),
-        NodeName::Gpu(_, gpu) | NodeName::GivenGpu(_, gpu) => Some(("gpu", gpu)),
-        _ => None,
-    }
+/// Returns how many GPUs of a server there are for each NIC, whether or not every NIC has a cable.
+pub fn gpus_per_nic(topology: &Topology) -> u32 {
+    let gpus = topology.servers().next().map_or(1, |it| topology.hosts_of(it).len() as u32);
+    let with_nics =
+        topology.hosts().filter(|&it| topology.server_of(it).is_some() && topology.has_nic(it));
+    let indices = BTreeSet::from_iter(with_nics.map(|it| topology.local_index(it)));
+    let divides_all = |&step: &u32| indices.iter().chain([&gpus]).all(|it| it.is_multiple_of(step));
+    (1..=gpus).rfind(divides_all).unwrap_or(1)
+}
+
+/// Returns whether `node` is a "nic" of a server or a "gpu" without one, and its number there. A NIC without a
+/// cable keeps its number, as in a scenario's `cables`, so this needs the [`gpus_per_nic`].
+pub fn part(topology: &Topology, node: NodeId, gpus_per_nic: u32) -> Option<(&'static str, u32)> {
+    let index = topology.server_of(node).map(|_| topology.local_index(node))?;
+    Some(if topology.has_nic(node) { ("nic", index / gpus_per_nic) } else { ("gpu", index) })
 }

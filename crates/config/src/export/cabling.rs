@@ -98,9 +98,11 @@ fn switch_list(fabric: &Fabric) -> File {
 
 /// Returns the part of a server, such as `nic-3`, that has a `port` of `node`, if the scenario names that port. A name
 /// that the export has made up shows the part itself.
-fn part_at(topology: &Topology, (node, port): (NodeId, PortId)) -> Option<String> {
+fn part_at(export: &Export, (node, port): (NodeId, PortId)) -> Option<String> {
+    let topology = &export.experiment.fabric.topology;
     topology.given_port_name(node, port)?;
-    names::part(topology, node).map(|(kind, number)| format!("{kind}-{number}"))
+    names::part(topology, node, export.gpus_per_nic)
+        .map(|(kind, number)| format!("{kind}-{number}"))
 }
 
 fn cable_list(export: &Export, cables: &[Cable], given: &PortNames) -> File {
@@ -119,8 +121,8 @@ fn cable_list(export: &Export, cables: &[Cable], given: &PortNames) -> File {
             name(&export.nvue_ports, b),
             name(&export.sonic_ports, a),
             name(&export.sonic_ports, b),
-            part_at(topology, a).unwrap_or_default(),
-            part_at(topology, b).unwrap_or_default(),
+            part_at(export, a).unwrap_or_default(),
+            part_at(export, b).unwrap_or_default(),
         ]
     };
     let header = [
@@ -158,9 +160,8 @@ fn graph(export: &Export, cables: &[Cable], ports: &PortNames) -> Vec<String> {
             format!(r#""{}":"{}""#, names::device(topology, node), ports.at(node, port))
         });
         let parts = ["a", "b"].into_iter().zip(*ends);
-        let parts = parts.filter_map(|(key, end)| {
-            Some(format!(r#", {key}_node="{}""#, part_at(topology, end)?))
-        });
+        let parts = parts
+            .filter_map(|(key, end)| Some(format!(r#", {key}_node="{}""#, part_at(export, end)?)));
         let parts = String::from_iter(parts);
         lines.push(format!(r#"    {a} -- {b} [rate="{rate}", delay="{delay}"{parts}];"#));
     }
@@ -183,7 +184,9 @@ fn hardware(export: &Export, node: NodeId) -> Vec<(&'static str, String)> {
         // Only the last domain can be smaller than the others.
         let domain = topology.domains().next().map_or(1, |it| topology.hosts_of_domain(it).len());
         all.extend(export.gpu.map(|gpu| ("gpu", gpu.name())));
-        all.push(("gpus", topology.hosts_of(server).len().to_string()));
+        let gpus = topology.hosts_of(server).len() as u32;
+        all.push(("gpus", gpus.to_string()));
+        all.push(("nics", (gpus / export.gpus_per_nic).to_string()));
         all.push(("domain", domain.to_string()));
         let mut limits = topology.hosts_of(server).iter().filter_map(|&it| topology.pcie_limit(it));
         all.extend(limits.next().map(|rate| ("pcie_rate", rate.to_string())));

@@ -23,7 +23,7 @@ use fabric_scenario::{Error, Gpu, Resolved, Scenario};
 
 pub use coverage::{Account, Fate, Gap, Omission, accounts, omissions};
 
-use crate::names::{PortNames, PortStyle};
+use crate::names::{self, PortNames, PortStyle};
 use crate::rounding::{Overrides, Rounding, Roundings};
 
 /// A kind of configuration.
@@ -99,6 +99,8 @@ pub struct Export {
     roundings: Vec<Rounding>,
     /// The kind of GPU in the servers, if that is known.
     gpu: Option<Gpu>,
+    /// As [`names::gpus_per_nic`] returns.
+    gpus_per_nic: u32,
     sonic_ports: PortNames,
     nvue_ports: PortNames,
 }
@@ -130,6 +132,7 @@ impl Export {
         let topology = &experiment.fabric.topology;
         Ok(Self {
             gpu: scenario.gpu().or(topology.scale_up().map(|it| Gpu::usual_of(it.architecture))),
+            gpus_per_nic: names::gpus_per_nic(topology),
             sonic_ports: PortNames::of(topology, PortStyle::Sonic),
             nvue_ports: PortNames::of(topology, PortStyle::Cumulus),
             name: scenario.name().replace(char::is_control, " "),

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use fabric_model::ids::{NodeId, Priority, PrioritySet};
-use fabric_model::settings::{SwitchSettings, WatchdogAction};
+use fabric_model::settings::{SharedHeadroom, SwitchSettings, WatchdogAction};
 use fabric_model::units::{Bytes, Duration};
 use fabric_model::{Experiment, Fabric};
 use itertools::Itertools;
@@ -113,12 +113,18 @@ impl Patch<'_> {
     fn add_pools(&mut self, switch: NodeId) {
         let settings = self.settings;
         let slices = self.fabric.buffer_layout_for_pfc(switch);
-        let shared: u64 = slices.iter().map(|slice| slice.pool().0).sum();
+        let mut shared: u64 = slices.iter().map(|slice| slice.pool().0).sum();
         let (mut size, whole) = (shared, settings.buffer.0);
         if settings.shared_headroom.is_some() && !self.lossless().is_empty() {
-            let headroom: u64 = slices.iter().map(|slice| slice.headroom.0).sum();
+            let in_use: u64 = slices.iter().map(|slice| slice.headroom.0).sum();
+            // A chip divides the shared headroom among all its slices, even those that have no cable.
+            let headroom = match settings.shared_headroom {
+                Some(SharedHeadroom::Fixed(size)) => size.0,
+                _ => in_use,
+            };
+            shared = (shared + in_use).saturating_sub(headroom);
             // On NVIDIA's chips the shared headroom is memory beside the pool, and on others a part of it.
-            size += if is_spectrum(settings) { 0 } else { headroom };
+            size = shared + if is_spectrum(settings) { 0 } else { headroom };
             self.set("BUFFER_POOL", INGRESS_POOL, &[("xoff", &headroom)]);
         }
         let ingress_mode = if settings.xoff.is_some() { "static" } else { "dynamic" };

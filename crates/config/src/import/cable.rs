@@ -93,7 +93,8 @@ impl Cable {
                 self.delay = Some(value.parse().map_err(|_| refuse("write a time such as 1us"))?)
             }
             "length" | "metres" => {
-                let length = value.parse().or_else(|_| format!("{value}m").parse());
+                let metres = value.parse::<f64>().map_or(value.to_owned(), |it| it.to_string());
+                let length = value.parse().or_else(|_| format!("{metres}m").parse());
                 let length: Length = length.map_err(|_| refuse("write a length such as 3m"))?;
                 if let Some(other) = self.length.replace(length).filter(|&it| it != length) {
                     return Err((format!("this cable has two lengths, {other} and {length}"), ONE));

@@ -138,6 +138,19 @@ impl Devices {
         self.at(end).node_at(end.port())
     }
 
+    /// Returns what a load calls the node at this `end`. A load counts only the NICs that have cables.
+    pub fn node_in_load(&self, end: &End) -> String {
+        let device = self.at(end);
+        match device.parts.get(end.port()) {
+            Some(own @ ("nic", _)) => {
+                let earlier =
+                    device.parts.values().filter(|&it| it.0 == "nic" && it < own).unique();
+                format!("{}/nic-{}", device.name, earlier.count())
+            }
+            _ => self.node_at(end),
+        }
+    }
+
     /// Finds the GPU servers among the hosts, and gives each of their ports its part.
     fn find_servers(&mut self, cables: &[Cable], notes: &mut Notes) {
         let ends = cables.iter().flat_map(|cable| &cable.ends);
@@ -420,8 +433,14 @@ fn roles(cabling: &Cabling, switches: &Switches, notes: &mut Notes) -> BTreeMap<
     let (mut roles, mut guessed, mut guessed_storage) = (BTreeMap::new(), Vec::new(), Vec::new());
     for (name, cables) in &neighbours {
         let function = cabling.declared.get(name).and_then(|it| it.1.get("function"));
+        let is_server = cabling
+            .declared
+            .get(name)
+            .and_then(|it| it.1.get("server"))
+            .is_some_and(|it| it == "true");
         let stated = (switches.has_own(name).then_some(Role::Switch))
-            .or_else(|| function.map(String::as_str).or(switches.type_of(name)).and_then(role_in));
+            .or_else(|| function.map(String::as_str).or(switches.type_of(name)).and_then(role_in))
+            .or(is_server.then_some(Role::Host));
         let role = stated.unwrap_or_else(|| {
             guessed.push(name);
             // Some switches call their ports eth1 too, but no host calls one swp1.

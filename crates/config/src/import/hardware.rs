@@ -25,7 +25,7 @@ const NVIDIA: [&str; 6] = ["spectrum", "mellanox", "nvidia", "mlnx", "acs-msn", 
 const ORIGIN: &str = "an attribute in the graph";
 
 /// The attributes of devices that are read somewhere, or that only repeat what the cables say.
-const KNOWN: &str = "function chip queue_limit cell slices latency gpu gpus domain scale_up_rate scale_up_latency pcie_rate tier \
+const KNOWN: &str = "function chip queue_limit cell slices latency gpu gpus nics domain scale_up_rate scale_up_latency pcie_rate tier \
                      ports speeds buffer_bytes storage server";
 
 /// What is known of the switches' chips.
@@ -100,6 +100,12 @@ fn describe_presets(
             "No file gives the chip of these switches, so it is a {chip}, as on most others: {}.",
             some_of(undescribed)
         ));
+    }
+    if unknown.iter().any(|model| NVIDIA.iter().any(|part| model.to_lowercase().contains(part))) {
+        notes.assumed(
+            "An export takes a switch for one of NVIDIA's only by its preset, and NVIDIA's driver refuses the buffer \
+             profiles of any other. Before you export, give each such switch the nearest preset of a Spectrum.",
+        );
     }
     if !disputed.is_empty() {
         notes.check(format!(
@@ -184,7 +190,10 @@ fn describe_servers(devices: &Devices, draft: &mut Draft, notes: &mut Notes) -> 
         Some(gpus) => draft.set("servers.gpus", gpus, ORIGIN),
         None => draft.set("servers.gpus", gpus.max(nics), "assumed from the cables of a server"),
     }
-    draft.set("servers.nics", nics, "the cables of a server");
+    match attribute::<usize>(&servers, "nics", notes)? {
+        Some(nics) => draft.set("servers.nics", nics, ORIGIN),
+        None => draft.set("servers.nics", nics, "the cables of a server"),
+    }
     if let Some(domain) = attribute::<u32>(&servers, "domain", notes)? {
         draft.set("servers.domain", domain, ORIGIN);
     }

@@ -47,7 +47,7 @@ pub(super) fn recognises(text: &str) -> bool {
 }
 
 fn lists_cables(text: &str) -> bool {
-    has_columns(text, &["a", "b"], 2) && has_columns(text, &OF_CABLES, 3)
+    has_columns(text, &["a", "b"], 1) && has_columns(text, &OF_CABLES, 3)
 }
 
 pub(super) fn read<'a>(source: &'a Source, notes: &mut Notes) -> Result<Plan<'a>, Error> {

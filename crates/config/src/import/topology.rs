@@ -47,7 +47,7 @@ pub(super) fn example_load(
                 Role::StorageSwitch => continue,
                 _ => link.cable.to_string(),
             };
-            by_network.entry(network).or_default().push((&near.device, devices.node_at(near)));
+            by_network.entry(network).or_default().push((&near.device, devices.node_in_load(near)));
         }
     }
     // Two GPUs of one server would not use the network, so each device takes part once.

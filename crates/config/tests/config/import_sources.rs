@@ -242,7 +242,7 @@ fn a_server_has_a_gpu_for_each_cable_however_its_ports_are_counted() {
         assert_eq!(import(forms[1], cables).fabric.topology.hosts().count(), 2);
     }
     let stated =
-        "graph { node [server=true, gpu=A100]; a:p1 -- s; a:p2 -- s; b:p1 -- s; b:p2 -- s }";
+        "graph { s; node [server=true, gpu=A100]; a:p1 -- s; a:p2 -- s; b:p1 -- s; b:p2 -- s }";
     let topology = Imported::of(&[("a", stated)]).fabric.topology;
     assert_eq!(
         (topology.hosts().count(), topology.scale_up().unwrap().rate),

@@ -16,7 +16,7 @@ fn settings(cables: &str, switches: &str) -> String {
 
 #[test]
 fn a_list_gives_the_same_scenario_however_it_is_saved() {
-    let forms: [fn(&str) -> String; 8] = [
+    let forms: [fn(&str) -> String; 9] = [
         |text| text.replace(',', ";").replace('.', ","),
         |text| text.replace(',', "\t").replace('\n', "\r\n"),
         |text| text.lines().map(|it| format!("\"{}\"\n", it.replace(',', "\",\""))).collect(),
@@ -27,6 +27,7 @@ fn a_list_gives_the_same_scenario_however_it_is_saved() {
         },
         |text| text.lines().map(|it| it.rsplit(',').join(",") + "\n").collect(),
         |text| format!("Hall 2\n{text},,,\n  \n"),
+        |text| text.replace("182", "1.82E+02"),
         |text| text.replace("14012480", "1.4012480E+07"),
         |text| text.replace("14012480", "\"14,012,480\""),
     ];

@@ -4,6 +4,8 @@ use fabric_config::export::{Export, File, Format};
 use fabric_scenario::{Request, Scenario};
 use serde_json::Value;
 
+use crate::import::Imported;
+
 pub fn export_of(text: &str) -> Export {
     Export::new("dcqcn", |overrides| {
         let sets = overrides.iter().map(|(key, value)| format!("{key}={value}")).collect();
@@ -37,7 +39,7 @@ const NAMED: &str = "reads = [{ servers = 'a', clients = 'b', bytes = '1kB' }]
 fn named_ports_keep_their_names_beside_one_that_has_none() {
     let export = export_of(NAMED);
     let files = export.files(&[Format::Nvue]);
-    assert!(file(&files, "nvue/topology.dot").contains(r#""a":"ens1f0np0" -- "tor":"swp1""#));
+    assert!(file(&files, "nvue/topology.dot").contains(r#""tor":"swp1" -- "a":"ens1f0np0""#));
     assert!(file(&files, "nvue/tor.sh").contains("interface swp2,swp1,swp25 link mtu"));
     let said = export.summary(&[Format::Nvue], "out").replace('\n', " ");
     assert!(said.contains("files: swp2 for port 1 of tor."), "{said}");
@@ -69,4 +71,31 @@ fn a_marking_threshold_is_rounded_down_to_what_sonic_reads() {
             .unwrap();
     assert_eq!(patch["WRED_PROFILE"]["ecn_100000"]["green_max_threshold"], i32::MAX.to_string());
     assert!(export.roundings().iter().any(|it| it.key == "switch.ecn.kmax"));
+}
+
+#[test]
+fn a_switch_with_fewer_cables_than_slices_is_given_all_its_shared_headroom() {
+    let export = export_of(&format!(
+        "switch = {{ preset = 'tomahawk-2', shared_headroom = '832kB' }}\n{NAMED}"
+    ));
+    let patch: Value =
+        serde_json::from_str(&file(&export.files(&[Format::Sonic]), "sonic/tor/config_db.json"))
+            .unwrap();
+    assert_eq!(patch["BUFFER_POOL"]["ingress_lossless_pool"]["xoff"], "832000");
+}
+
+#[test]
+fn a_server_that_lacks_a_cable_comes_back_with_each_other_cable_at_its_own_gpu() {
+    let cabled = |imported: &Imported| {
+        let topology = &imported.fabric.topology;
+        Vec::from_iter(topology.hosts().map(|it| topology.has_nic(it)))
+    };
+    for missing in [0, 2] {
+        let ends = (0..8).filter(|&it| it != missing);
+        let cables = ends.map(|it| format!("dgx{}:nic{} -- leaf:swp{};", it / 4, it % 4, it + 1));
+        let first = Imported::of(&[("a", &format!("graph {{ {} }}", String::from_iter(cables)))]);
+        assert_eq!(cabled(&first), Vec::from_iter((0..8).map(|it| it != missing)));
+        let graph = file(&export_of(&first.import.toml).files(&[Format::Sonic]), "topology.dot");
+        assert_eq!(cabled(&Imported::of(&[("a", &graph)])), cabled(&first));
+    }
 }
