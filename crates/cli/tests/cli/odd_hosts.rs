@@ -268,3 +268,21 @@ fn the_verdict_names_a_parameter_that_makes_a_scheme_collapse_at_a_slow_receiver
             .prints("Under doca-rtt, `max_rtt` (150us) is too low");
     }
 }
+
+#[test]
+fn the_same_list_of_hosts_may_serve_and_read() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']\ntopology = { kind = 'star', hosts = 8 }
+        reads = [{ servers = '2-5', clients = '2-5', fan_in = 2, count = 20, bytes = '1kB' }]",
+    );
+    test_dir.call("run scenario.toml --out out").exits(0);
+    let run = test_dir.run_folder("out", "dcqcn", 1);
+    let pairs = Vec::from_iter(
+        run.column("messages", "src").into_iter().zip(run.column("messages", "dst")),
+    );
+    assert_eq!(pairs.len(), 40);
+    assert!(
+        pairs.iter().all(|(src, dst)| src != dst && (2..6).contains(src) && (2..6).contains(dst)),
+        "{pairs:?}"
+    );
+}
