@@ -162,6 +162,26 @@ fn note_overruled(pairs: &BTreeSet<(&Path, &Path)>, notes: &mut Notes) {
     }
 }
 
+/// Takes the one configuration that is to stand for all, from `strays` that no cable ends at.
+fn take_only_switch<'a>(
+    strays: &mut BTreeMap<String, Switch<'a>>,
+    notes: &mut Notes,
+) -> Result<Option<Switch<'a>>, Error> {
+    if strays.len() > 1 {
+        return Err(Error::of_all(
+            format!(
+                "no cable ends at any of the switches that have files: {}",
+                some_of(strays.keys())
+            ),
+            "give each a `hostname`, or a folder, with its name in the graph, or give one file for all",
+        ));
+    }
+    let Some((name, switch)) = strays.pop_first() else { return Ok(None) };
+    notes
+        .assumed(format!("No cable ends at {name}, so its configuration is that of every switch."));
+    Ok(Some(switch))
+}
+
 impl<'a> Switches<'a> {
     /// Reads the JSON `sources` and the `lookups`. The `plans` say which devices there are.
     pub fn read(
@@ -229,21 +249,7 @@ impl<'a> Switches<'a> {
             !is_cabled && !switch.db.has_table("DEVICE_NEIGHBOR")
         };
         if is_planned && own.iter().all(is_stray) {
-            if own.len() > 1 {
-                return Err(Error::of_all(
-                    format!(
-                        "no cable ends at any of the switches that have files: {}",
-                        some_of(own.keys())
-                    ),
-                    "give each a `hostname`, or a folder, with its name in the graph, or give one file for all",
-                ));
-            }
-            if let Some((name, switch)) = own.pop_first() {
-                notes.assumed(format!(
-                    "No cable ends at {name}, so its configuration is that of every switch."
-                ));
-                common = Some(switch);
-            }
+            common = take_only_switch(&mut own, notes)?.or(common);
         }
         let devices = planned.into_iter().chain(own.keys()).collect();
         Ok(Self { own, common, devices })
