@@ -215,6 +215,28 @@ def test_processes_and_a_detached_sweep_start_the_installed_command():
     assert digests(fb.open("s")) == expected
 
 
+@pytest.mark.parametrize("other", ["exit 2", 'echo \'{"Began": "another"}\'; sleep 60'])
+def test_a_worker_ends_if_another_release_is_installed_under_it(other):
+    installed, there = Path("installed").absolute(), "--cluster c/cluster.toml"
+    shutil.copy(COMMAND, installed)
+    command("cluster up --local --servers 1 --workers 0 --dir c")
+    worker = subprocess.Popen([installed, *f"cluster worker --threads 1 --scratch w {there}".split()])
+    try:
+        wait_for(lambda: json.loads(command("cluster status --json --dir c").stdout)["workers"])
+        installed.write_text(f"#!/bin/sh\n{other}\n")
+        with subprocess.Popen([COMMAND, *f"run incast.toml --out o {there}".split()]) as client:
+            try:
+                assert worker.wait(120) == 2
+                runs = json.loads(command(f"runs list --json {there}").stdout)["runs"]
+            finally:
+                client.kill()
+        assert {it["state"] for it in runs} == {"queued"}
+        assert {attempt["ending"]["cause"] for it in runs for attempt in it["attempts"]} == {"released"}
+    finally:
+        worker.kill()
+        command("cluster down --dir c")
+
+
 def test_a_cluster_from_the_wheel_runs_a_plug_in():
     subprocess.run([EXAMPLES / "plugins/build", EXAMPLES / "plugins/dctcp.c", "mine.wasm"], check=True)
     command("cluster up --local --servers 3 --workers 1 --threads 1 --as-separate-machines --dir c")

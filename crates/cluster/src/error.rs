@@ -36,7 +36,7 @@ pub enum Kind {
     TooLarge,
     /// The caller simulates or measures otherwise, or has another protocol.
     OtherBuild,
-    /// The lease has run out, the attempt has ended, or the sweep was cancelled.
+    /// The lease has run out, the attempt has ended, the sweep was cancelled, or the run has no result now.
     #[serde(rename = "over")]
     Gone,
     /// No server that answers has a good copy of a file.

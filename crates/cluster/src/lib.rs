@@ -28,6 +28,7 @@ mod bundle;
 mod catalog;
 mod certificates;
 mod client;
+mod clock;
 mod config;
 mod credentials;
 mod delta;

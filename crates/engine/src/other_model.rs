@@ -29,6 +29,9 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// The longest that a checkpoint is put off for the model's state to shrink.
 const MAX_WAIT_TO_SHRINK: Duration = Duration::from_secs(180);
 
+/// A model's end gets no checkpoint if the last is younger than this.
+const MIN_WORK_TO_SAVE_AT_END: Duration = Duration::from_secs(2);
+
 /// A model of the whole network and its hosts.
 pub trait NetworkModel {
     /// Simulates a little further, appends the records, and returns whether anything is left to happen.
@@ -53,6 +56,17 @@ pub trait NetworkModel {
 
     /// Returns whether that state would take far less of the disk a little later.
     fn is_about_to_shrink(&self) -> bool;
+
+    /// Returns whether that state has any more work than the one from which it began. A checkpoint without any would
+    /// pass for progress, and a run that always crashes at the same place would be tried for ever.
+    fn has_got_on(&self) -> bool {
+        true
+    }
+
+    /// Returns whether work follows its end, during which the run may well be stopped. It then gets a checkpoint there.
+    fn is_saved_at_end(&self) -> bool {
+        false
+    }
 
     /// Takes on a state that it has `saved`, and returns whether that was possible. If not, it is unchanged.
     fn restore(&mut self, saved: &[u8]) -> bool;
@@ -198,7 +212,13 @@ impl ModelRun<'_> {
             if !model.keeps_time_order() {
                 batcher.write_pending()?;
             }
-            if !has_more || model.now() >= self.experiment.fabric.settings.stop_time() {
+            if model.now() >= self.experiment.fabric.settings.stop_time() {
+                return Ok(true);
+            }
+            if !has_more {
+                if model.is_saved_at_end() && saved_at.elapsed() >= MIN_WORK_TO_SAVE_AT_END {
+                    take_checkpoint(model, batcher)?;
+                }
                 return Ok(true);
             }
             if next_report <= Instant::now() {
@@ -209,18 +229,21 @@ impl ModelRun<'_> {
             let should_wait =
                 || model.is_about_to_shrink() && saved_at.elapsed() < MAX_WAIT_TO_SHRINK;
             let is_due = |it: &mut Checkpointer| should_stop || (it.is_due() && !should_wait());
-            if batcher.checkpointer.as_mut().is_some_and(is_due) {
+            if batcher.checkpointer.as_mut().is_some_and(is_due) && model.has_got_on() {
                 saved_at = Instant::now();
-                // A checkpoint's log must hold every record so far.
-                batcher.flush()?;
-                if let Some(checkpointer) = &mut batcher.checkpointer {
-                    let save = || Ok(vec![Snapshot::of_whole_model(model.save())]);
-                    checkpointer.take_with(save, BarrierState::starting_at(model.now()))?;
-                }
+                take_checkpoint(model, batcher)?;
             }
             if should_stop {
                 return Ok(false);
             }
         }
     }
+}
+
+fn take_checkpoint(model: &dyn NetworkModel, batcher: &mut RecordBatcher<'_>) -> Result<(), Error> {
+    // A checkpoint's log must hold every record so far.
+    batcher.flush()?;
+    let Some(checkpointer) = &mut batcher.checkpointer else { return Ok(()) };
+    let save = || Ok(vec![Snapshot::of_whole_model(model.save())]);
+    checkpointer.take_with(save, BarrierState::starting_at(model.now()))
 }

@@ -248,6 +248,11 @@ impl NetworkModel for FluidPass<'_, '_> {
             .is_some_and(|it| !it.budget.can_look_back && it.restart_points.are_many_to_save())
     }
 
+    fn is_saved_at_end(&self) -> bool {
+        // A run with an executor takes turns with others, and every turn would repeat the end of its pass.
+        self.sampler.has_executor() && !self.is_about_to_shrink()
+    }
+
     fn restore(&mut self, saved: &[u8]) -> bool {
         let Ok((noted, samples, waits, exposure, effort, state)) =
             postcard::from_bytes::<Saved<'_>>(saved)

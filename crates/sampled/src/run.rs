@@ -143,7 +143,7 @@ impl Simulation<'_> {
         let notes = budget.map(|it| Notes::new(experiment, self.requirements, &initial, it));
         let means = &Means {
             experiment,
-            executor: budget.and(self.executor).inspect(|it| it.pass_has_begun()),
+            executor: budget.and(self.executor).inspect(|it| it.pass_has_begun(false)),
             checkpoints,
             memory: budget.map(|it| it.memory),
             should_stop: self.control.should_stop,

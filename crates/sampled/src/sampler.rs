@@ -204,7 +204,7 @@ impl<'scope, 'env> Sampler<'scope, 'env> {
 
     /// Returns how many windows wait for a core or for memory.
     pub fn backlog(&self) -> usize {
-        self.waiting.len()
+        self.waiting.len() + self.means.executor.map_or(0, |it| it.backlog())
     }
 
     /// Returns when each window begins that has no sample yet.
@@ -215,11 +215,11 @@ impl<'scope, 'env> Sampler<'scope, 'env> {
 
     /// Lends the windows the cores of the pass, until one has ended and a core is free. Returns false if none will.
     pub fn wait_for_one(&mut self) -> bool {
-        self.wait_for_one_with(&|| {})
+        self.wait_for_one_with(&|_| true)
     }
 
-    /// Does as [`Self::wait_for_one`], and calls `on_wait` about once a second meanwhile.
-    pub fn wait_for_one_with(&mut self, on_wait: &dyn Fn()) -> bool {
+    /// Does as [`Self::wait_for_one`], and calls `on_wait` about once a second meanwhile. The wait ends if that returns false.
+    pub fn wait_for_one_with(&mut self, on_wait: &dyn Fn(&Self) -> bool) -> bool {
         let executor = self.means.executor.inspect(|it| it.set_pass_waiting(true));
         let has_ended = self.lend_cores(on_wait);
         if let Some(executor) = executor {
@@ -228,7 +228,7 @@ impl<'scope, 'env> Sampler<'scope, 'env> {
         has_ended
     }
 
-    fn lend_cores(&mut self, on_wait: &dyn Fn()) -> bool {
+    fn lend_cores(&mut self, on_wait: &dyn Fn(&Self) -> bool) -> bool {
         let (samples, mut reported_at) = (self.samples.len(), Instant::now());
         self.cores.limit_to(0);
         self.held_up = self.cores.seconds_left();
@@ -240,7 +240,9 @@ impl<'scope, 'env> Sampler<'scope, 'env> {
                 break;
             }
             if reported_at.elapsed() >= PROGRESS_INTERVAL {
-                on_wait();
+                if !on_wait(self) {
+                    break;
+                }
                 reported_at = Instant::now();
             }
             std::thread::sleep(POLL_INTERVAL);
@@ -309,5 +311,6 @@ impl<'scope, 'env> Sampler<'scope, 'env> {
 impl Drop for Sampler<'_, '_> {
     fn drop(&mut self) {
         self.means.is_over.store(true, Ordering::Relaxed);
+        self.means.executor.inspect(|it| it.windows_have_ended());
     }
 }

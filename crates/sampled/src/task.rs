@@ -53,14 +53,23 @@ pub struct WindowTask {
 
 /// Runs windows elsewhere than on the run's own cores.
 pub trait WindowExecutor: Sync {
-    /// Is called before the fluid pass of a run that will have windows. They come while the pass goes on.
-    fn pass_has_begun(&self) {}
+    /// Is called before the fluid pass of a run that will have windows. They come while the pass goes on, and are
+    /// spans if the run has full coverage.
+    fn pass_has_begun(&self, _has_spans: bool) {}
 
     /// Is called before and after the fluid pass waits for a window. The run's own cores are free meanwhile.
     fn set_pass_waiting(&self, _is_waiting: bool) {}
 
     /// Is called when the fluid pass no longer needs the run's own cores.
     fn pass_has_ended(&self) {}
+
+    /// Is called when the run needs no more windows, not even those under way. It may go on with packets.
+    fn windows_have_ended(&self) {}
+
+    /// Returns how many windows wait for a core, beyond those that will get one soon.
+    fn backlog(&self) -> usize {
+        0
+    }
 
     /// Returns whether an earlier try at the run has lacked memory, so that it should hold few states for its windows.
     fn is_short_of_memory(&self) -> bool {

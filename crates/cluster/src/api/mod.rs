@@ -18,7 +18,7 @@ pub use workers::*;
 
 /// The version of the requests, answers and records. Raise it when one side would misread the other.
 /// Commit 578639dc and earlier ones give none.
-pub const PROTOCOL: u32 = 10;
+pub const PROTOCOL: u32 = 11;
 
 /// The largest JSON request.
 pub const MAX_REQUEST_BYTES: usize = 8 << 20;

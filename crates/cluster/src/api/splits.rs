@@ -59,6 +59,9 @@ pub struct OfferWindows {
     /// How many cores of helpers they have.
     #[serde(default)]
     pub helping: usize,
+    /// Whether the run waits for them. Otherwise its fluid pass is under way.
+    #[serde(default)]
+    pub is_awaited: bool,
 }
 
 /// How other workers reach the one that leads a split run or a sampled run.

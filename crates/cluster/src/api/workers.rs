@@ -149,12 +149,23 @@ pub struct Claim {
 pub struct Room {
     /// The runs that it has a part in already, other than as a helper.
     pub held: Vec<Hash>,
-    /// The sweeps whose runs have needed more memory than it has free.
+    /// Those of them that are split.
+    pub parts: Vec<Hash>,
+    /// The sampled runs whose windows have cores here that another run could have, and how many.
+    pub helping: Vec<(Hash, usize)>,
+    /// The sweeps whose runs have needed more memory than it has free or have just crashed on it, and the parts of runs that
+    /// it cannot hold.
     pub too_large: Vec<Hash>,
+    /// Those of them that would fit if other runs left, and how many bytes those must free.
+    pub lacking: Vec<(Hash, u64)>,
+    /// If there are any, the runs that could leave for them, and the bytes that each would free.
+    pub holders: Vec<(Hash, u64)>,
     /// How many cores are free besides the first.
     pub more_cores: usize,
     /// If it has no free core, the runs whose cores another could borrow.
     pub lenders: Vec<Hash>,
+    /// The runs that have lent their cores or memory, and are still here.
+    pub lending: Vec<Hash>,
     /// The runs that have ended here, and whose results are on their way.
     pub ending: Vec<Hash>,
     /// Whether its last attempt crashed. It may be broken, so no run that is doing well elsewhere moves to it.
@@ -176,7 +187,7 @@ pub struct Assignment {
     pub sweep: Hash,
     /// Whether somebody is waiting at a terminal for it.
     pub is_interactive: bool,
-    /// The runs whose cores it borrows. They are handed on unless it ends soon.
+    /// The runs whose cores or memory it borrows. They are handed on unless it can share those, and ends soon.
     pub lenders: Vec<Hash>,
     /// The [work](WorkerPace) that earlier attempts are known to have done.
     pub work_done: f64,

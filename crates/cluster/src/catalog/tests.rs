@@ -277,7 +277,7 @@ fn a_deletion_spares_a_result_that_was_made_again_after_a_rollback_with_memory()
     let deleted_at = later.records.last().unwrap().record.deleted_at.unwrap();
     let mut again = run("a", State::Queued);
     let id = crate::AttemptId { worker: crate::WorkerId(1), claim: 0, run: again.key };
-    again.begin(id, "worker", deleted_at);
+    again.begin(id, &Default::default(), deleted_at);
     again.interrupt(id, crate::Cause::Committed, "");
     again.attempts[0].ending.as_mut().unwrap().at = deleted_at + SignedDuration::from_secs(1);
     again.state = State::Finished;

@@ -199,9 +199,9 @@ impl Client {
     /// Does as [`Self::fetch_all`], but goes on past a run that is lost, is deleted or whose tables cannot be
     /// made. That run's error takes its place.
     pub async fn fetch_available(&self, runs: &[(Hash, PathBuf)]) -> Result<Vec<Result<Run>>> {
-        use Kind::{MissingFile, NotFound, OtherBuild};
+        use Kind::{Gone, MissingFile, OtherBuild};
         let fetches = self.fetch_each(runs).map(|fetched| match fetched {
-            Err(error) if !matches!(error.kind, MissingFile | NotFound | OtherBuild) => Err(error),
+            Err(error) if !matches!(error.kind, MissingFile | Gone | OtherBuild) => Err(error),
             fetched => Ok(fetched.map(|it| it.run)),
         });
         fetches.try_collect().await
@@ -210,7 +210,11 @@ impl Client {
     fn fetch_each(&self, runs: &[(Hash, PathBuf)]) -> impl Stream<Item = Result<Fetched>> {
         let threads = (self.cores / runs.len().clamp(1, FETCHES_AT_ONCE)).max(1);
         let fetches = stream::iter(runs).map(move |(run, dir)| self.fetch_with(*run, dir, threads));
-        fetches.buffered(FETCHES_AT_ONCE)
+        // The caller has seen these runs, so one that is not found has been deleted since.
+        fetches.buffered(FETCHES_AT_ONCE).map_err(|error| match error.kind {
+            Kind::NotFound => Kind::Gone.because(error),
+            _ => error,
+        })
     }
 
     /// Lists up to any limit, in as many requests as that takes.

@@ -6,12 +6,14 @@
 //! limited time and starts with whoever has arrived. The rendezvous therefore cannot deadlock.
 
 mod endpoint;
+mod leaving;
 pub(crate) mod windows;
 
 use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::RwLock;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, RwLock};
 use std::time::{Duration, Instant};
 
 use fabric_engine::{Mesh, PeerConnection};
@@ -28,7 +30,7 @@ const FIRST_WAIT: Duration = Duration::from_secs(30);
 const LATER_WAIT: Duration = Duration::from_secs(5);
 const INVITE_EVERY: Duration = Duration::from_secs(1);
 /// The threads that a member needs besides one for each other member, such as for its calls and its heartbeats.
-const OWN_THREADS: usize = 4;
+const OWN_THREADS: usize = 5;
 
 /// One worker's view of an attempt.
 pub(crate) struct Gang<'a> {
@@ -36,6 +38,13 @@ pub(crate) struct Gang<'a> {
     pub attempt: AttemptId,
     /// What people call this worker.
     pub name: &'a str,
+}
+
+/// Whether a process has been told to stop.
+pub(crate) struct Stop {
+    /// As soon as that loses no work.
+    pub after_turn: Arc<AtomicBool>,
+    pub at_once: Arc<AtomicBool>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -57,47 +66,50 @@ enum Hello {
 
 impl Gang<'_> {
     /// Leads the attempt: waits for at most `followers` workers, and connects them all to each
-    /// other. If some cannot reach each other, it begins again with one fewer.
-    pub fn lead(&self, followers: usize, role: &Role) -> io::Result<Mesh> {
+    /// other. If some cannot reach each other, it begins again with one fewer. Another thread calls
+    /// `on_leaving` whenever a follower asks to leave, with whether that must be at once.
+    pub fn lead(&self, followers: usize, role: &Role, on_leaving: fn(bool)) -> io::Result<Mesh> {
         let max_wait = if matches!(role, Role::First) { FIRST_WAIT } else { LATER_WAIT };
         let mut tried = self.try_to_lead(followers, max_wait)?;
-        while let (came @ 1.., Err(_)) = tried {
+        while let (came @ [_, ..], Err(_)) = (&tried.0[..], &tried.1) {
+            let fewer = came.len() - 1;
+            drop(tried);
             // Other runs may keep the rendezvous to themselves by now.
-            tried = self
-                .try_to_lead(came - 1, LATER_WAIT)
-                .or_else(|_| self.try_to_lead(0, LATER_WAIT))?;
+            tried =
+                self.try_to_lead(fewer, LATER_WAIT).or_else(|_| self.try_to_lead(0, LATER_WAIT))?;
         }
-        tried.1
+        let (streams, mesh) = tried;
+        mesh.inspect(|_| leaving::listen(streams, on_leaving))
     }
 
-    /// Also returns how many followers came.
+    /// Also returns the connections on which the followers came.
     fn try_to_lead(
         &self,
         followers: usize,
         max_wait: Duration,
-    ) -> io::Result<(usize, io::Result<Mesh>)> {
+    ) -> io::Result<(Vec<IncomingStream>, io::Result<Mesh>)> {
         let keys = endpoint::make_keys()?;
         let endpoint = Endpoint::open(self.cluster, self.attempt, &keys)?;
         let invitation = Some(Invitation { address: endpoint.address()?, keys });
         let rendezvous = Rendezvous { attempt: self.attempt, followers, invitation };
-        let (followers, streams): (Vec<_>, Vec<_>) =
+        let (followers, mut streams): (Vec<_>, Vec<_>) =
             self.gather(&endpoint, rendezvous, max_wait)?.into_iter().unzip();
 
         let members: Vec<_> = [self.member(&endpoint)?].into_iter().chain(followers).collect();
-        let tell = |(rank, mut stream)| endpoint::send(&mut stream, &(rank, &members));
-        let told = (1_usize..).zip(streams).try_for_each(tell);
-        Ok((members.len() - 1, told.and_then(|()| connect(&endpoint, 0, &members))))
+        let tell = |(rank, stream)| endpoint::send(stream, &(rank, &members));
+        let told = (1_usize..).zip(&mut streams).try_for_each(tell);
+        Ok((streams, told.and_then(|()| connect(&endpoint, 0, &members))))
     }
 
     /// Joins a leader's attempt. This fails if the leader needs no more followers, or if the gang has no more
-    /// than `too_few` members.
-    pub fn join(&self, invitation: &Invitation, too_few: usize) -> io::Result<Mesh> {
+    /// than `too_few` members. The leader is told of any order to `stop`.
+    pub fn join(&self, invitation: &Invitation, too_few: usize, stop: Stop) -> io::Result<Mesh> {
         let endpoint = Endpoint::open(self.cluster, self.attempt, &invitation.keys)?;
         let hello = Hello::Joining(Member { too_few, ..self.member(&endpoint)? });
         let mut leader = endpoint.dialler()(invitation.address, &hello)?;
         leader.sock.set_read_timeout(Some(2 * FIRST_WAIT))?;
         let (rank, members): (usize, Vec<Member>) = endpoint::receive(&mut leader)?;
-        connect(&endpoint, rank, &members)
+        connect(&endpoint, rank, &members).inspect(|_| leaving::pass_on(stop, leader))
     }
 
     fn gather(
@@ -232,7 +244,7 @@ mod tests {
         let cluster = &ClusterFile { servers, token: "token".into(), authority: None };
         let attempt = AttemptId { worker: WorkerId(1), claim: 0, run: Hash::of(b"run") };
         let gang = Gang { cluster, attempt, name: "worker" };
-        let refused = gang.lead(1, &Role::First).err().unwrap().to_string();
+        let refused = gang.lead(1, &Role::First, |_| {}).err().unwrap().to_string();
         assert!(refused.contains("cannot start a thread"), "{refused}");
 
         let endpoint = Endpoint::open(cluster, attempt, &endpoint::make_keys().unwrap()).unwrap();

@@ -24,6 +24,8 @@ pub(crate) struct Loan {
     pub run: Hash,
     /// The sampled run whose helper has its core, if a helper has.
     pub for_windows_of: Option<Hash>,
+    /// The run that waits for its memory, if one does.
+    pub awaited_by: Option<Hash>,
 }
 
 impl Ledger {

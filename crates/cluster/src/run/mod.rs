@@ -8,13 +8,13 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::Hash;
-use crate::api::RunVersion;
+use crate::api::{RunVersion, WorkerStatus};
 use crate::error::{Kind, Result};
 
 /// A run is given up on after this many crashes.
 const MAX_CRASHES: usize = 3;
 /// Or after this many crashes and lost workers. Most workers are lost through no fault of the run.
-/// A worker with a fault of its own counts as lost once, however often it takes the run.
+/// A machine with a fault of its own counts as lost once, however often its workers take the run.
 const MAX_CRASHES_AND_LOSSES: usize = 6;
 /// A run that is too large for the disks of a few workers must not be tried for ever.
 const MAX_WORKER_FAULTS: usize = 50;
@@ -120,7 +120,7 @@ pub struct RunResult {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_metrics_only: bool,
     /// A file in the store with the whole of `measured` as JSON, if that is too long for a record.
-    /// The record then has it without its figures, and a server adds them when it answers.
+    /// The record then has only an outline of it, and a server adds the rest when it answers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub figures: Option<Hash>,
     /// The summary has `saved` and `copies` as they were at the commit.
@@ -156,6 +156,9 @@ pub struct Attempt {
     pub id: AttemptId,
     /// What people call the worker.
     pub worker: String,
+    /// That worker's machine, if it is known.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub machine: String,
     /// When it began.
     pub started: Timestamp,
     /// The attempt that had the run then, if this one began as its heir.
@@ -320,9 +323,17 @@ impl RunRecord {
         last.filter(|_| self.result.is_some()).map(|it| it.id)
     }
 
-    /// The workers of the crashes that count against it.
-    pub(crate) fn crashed_on(&self) -> Vec<WorkerId> {
-        self.workers_of(Cause::Crashed)
+    /// The machines of the crashes and of the workers' faults that count against it.
+    pub(crate) fn failed_on(&self) -> Vec<String> {
+        let counted = self.attempts[self.attempts_forgiven..].iter();
+        let failed =
+            counted.filter(|it| matches!(it.cause(), Some(Cause::Crashed | Cause::WorkerFault)));
+        failed.map(|it| it.machine.clone()).collect()
+    }
+
+    /// Whether it has had an attempt, other than one that found no room beside other runs.
+    pub(crate) fn was_tried(&self) -> bool {
+        self.attempts.iter().any(|it| it.cause() != Some(Cause::Crowded))
     }
 
     /// The workers of the attempts that have not been forgiven, and that this `cause` has ended.
@@ -356,9 +367,10 @@ impl RunRecord {
             && self.failures_if_over_limit().is_none()
     }
 
-    pub(crate) fn begin(&mut self, id: AttemptId, worker: &str, started: Timestamp) {
-        let (worker, heir_of) = (worker.to_owned(), self.open_attempts().first().copied());
-        self.attempts.push(Attempt { id, worker, started, heir_of, ending: None });
+    pub(crate) fn begin(&mut self, id: AttemptId, worker: &WorkerStatus, started: Timestamp) {
+        let (worker, machine) = (worker.name.clone(), worker.machine.clone());
+        let heir_of = self.open_attempts().first().copied();
+        self.attempts.push(Attempt { id, worker, machine, started, heir_of, ending: None });
         self.state = State::Running;
         let is_spare = |&at: &usize| {
             self.attempts[at].cause().is_some_and(|cause| !cause.is_success())
@@ -412,9 +424,11 @@ impl RunRecord {
         let [crashes, losses, worker_faults] =
             [Cause::Crashed, Cause::Lost, Cause::WorkerFault].map(count);
         let faulted_attempts = counted.iter().filter(|it| it.fault() == Some(Cause::WorkerFault));
-        let faulty_workers = BTreeSet::from_iter(faulted_attempts.map(|it| it.id.worker)).len();
+        let machines =
+            faulted_attempts.map(|it| (&it.machine, it.machine.is_empty().then_some(it.id.worker)));
+        let faulty_machines = BTreeSet::from_iter(machines).len();
         let is_over_limit = crashes >= MAX_CRASHES
-            || crashes + losses + faulty_workers >= MAX_CRASHES_AND_LOSSES
+            || crashes + losses + faulty_machines >= MAX_CRASHES_AND_LOSSES
             || worker_faults >= MAX_WORKER_FAULTS;
         is_over_limit.then_some(crashes + losses + worker_faults)
     }
@@ -498,7 +512,9 @@ impl RunResult {
         let apart = (json.len() > MAX_FIGURES_BYTES).then_some(json);
         if apart.is_some() {
             (measured.metrics, measured.sources, measured.diagnoses) = Default::default();
-            (measured.requirements, measured.summary.loads) = Default::default();
+            (measured.requirements, measured.certain_misses) = Default::default();
+            (measured.weak_points, measured.local_loads) = Default::default();
+            measured.summary = with_outline_of(&measured.summary, Summary::default());
         }
         (Self { figures: apart.as_deref().map(Hash::of), ..self }, apart)
     }
@@ -513,7 +529,7 @@ impl RunResult {
             (None, None) => self.measured,
             // The file of figures may be among those that are lost.
             _ => MeasuredRun {
-                summary: Summary { loads: again.measured.summary.loads, ..self.measured.summary },
+                summary: with_outline_of(&self.measured.summary, again.measured.summary),
                 ..again.measured
             },
         };
@@ -523,6 +539,31 @@ impl RunResult {
     /// The stored files that hold it.
     pub(crate) fn files(&self) -> BTreeSet<Hash> {
         [self.bundle].into_iter().chain(self.figures).collect()
+    }
+}
+
+/// Returns the `rest` of a summary, with all that a record keeps of it if its figures are a file. Nothing in that
+/// outline grows with the run.
+pub(crate) fn with_outline_of(outline: &Summary, rest: Summary) -> Summary {
+    Summary {
+        reason: outline.reason.clone(),
+        digest: outline.digest.clone(),
+        scenario: outline.scenario.clone(),
+        scheme: outline.scheme.clone(),
+        version: outline.version.clone(),
+        build: outline.build.clone(),
+        placement: outline.placement.clone(),
+        status: outline.status,
+        engine: outline.engine,
+        saved: outline.saved,
+        copies: outline.copies,
+        seed: outline.seed,
+        attempts: outline.attempts,
+        resumed_from_ns: outline.resumed_from_ns,
+        wall_seconds: outline.wall_seconds,
+        began_unix_seconds: outline.began_unix_seconds,
+        simulated_time_ns: outline.simulated_time_ns,
+        ..rest
     }
 }
 

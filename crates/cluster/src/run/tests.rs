@@ -9,7 +9,7 @@ fn queued() -> RunRecord {
 fn begin(record: &mut RunRecord) -> AttemptId {
     let worker = WorkerId(record.attempts.len() as i64);
     let id = AttemptId { worker, claim: 0, run: record.key };
-    record.begin(id, "worker", Timestamp::now());
+    record.begin(id, &WorkerStatus::default(), Timestamp::now());
     id
 }
 
@@ -74,7 +74,7 @@ fn a_run_that_is_too_large_for_any_disk_is_given_up_on_in_the_end() {
     let mut record = queued();
     let fails_on_one_worker = |&claim: &u64| {
         let id = AttemptId { worker: WorkerId(1), claim, run: record.key };
-        record.begin(id, "worker", Timestamp::now());
+        record.begin(id, &WorkerStatus::default(), Timestamp::now());
         record.interrupt(id, Cause::WorkerFault, "no space left");
         record.state == State::Failed
     };
@@ -196,4 +196,32 @@ fn a_result_takes_only_the_files_of_a_second_simulation_and_only_if_the_digests_
 
     again.measured.summary.digest = Some("another".into());
     assert_eq!(first.with_files_of(again).unwrap_err().kind, Kind::Invalid);
+}
+
+#[test]
+fn the_workers_of_one_machine_with_a_bad_disk_count_once() {
+    let mut record = queued();
+    let broken = WorkerStatus { machine: "broken".into(), ..WorkerStatus::default() };
+    for worker in 0..20 {
+        let id = AttemptId { worker: WorkerId(worker), claim: 0, run: record.key };
+        record.begin(id, &broken, Timestamp::now());
+        record.interrupt(id, Cause::WorkerFault, "no space left");
+    }
+    assert_eq!(record.state, State::Queued);
+    assert!(record.failed_on().contains(&broken.machine));
+}
+
+#[test]
+fn nothing_that_grows_with_a_run_is_in_its_record() {
+    let mut whole = result("bundle");
+    let summary = &mut whole.measured.summary;
+    (summary.digest, summary.seed) = (Some("digest".into()), 7);
+    summary.sampling.get_or_insert_default().late_ns.extend((0..100_000).map(|it| (it, 1)));
+    summary.cycle.extend(0..100_000);
+    summary.diagnosis.push("word ".repeat(200_000));
+
+    let (kept, file) = whole.clone().for_ledger();
+    assert!(serde_json::to_vec(&kept).unwrap().len() < 4096 && kept.measured.is_result());
+    let file: MeasuredRun = serde_json::from_slice(&file.unwrap()).unwrap();
+    assert_eq!(with_outline_of(&kept.measured.summary, file.summary), whole.measured.summary);
 }

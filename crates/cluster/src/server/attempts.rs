@@ -8,7 +8,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use jiff::Timestamp;
 
 use super::Server;
-use crate::api::{Blob, JobSpec, Rendezvous, RequestId, Role};
+use crate::api::{Blob, JobSpec, Rendezvous, RequestId, Role, WorkerStatus};
 use crate::catalog::Sealed;
 use crate::error::{Kind, Result};
 use crate::etcd::Op;
@@ -25,7 +25,7 @@ impl Server {
         &self,
         id: AttemptId,
         sweep: Hash,
-        worker: &str,
+        worker: &WorkerStatus,
         open_attempt_count: usize,
     ) -> Result<Option<(JobSpec, Role)>> {
         let ledger = self.ledger()?;
@@ -71,7 +71,9 @@ impl Server {
         let (mut fences, mut ops) = (vec![Fence::leased(id.worker)], Vec::new());
         let followers = job.job_options.followers;
         if followers > 0 {
-            if open_attempt_count > 0 || self.mirror().rendezvous_slots.defer(sweep) {
+            // Until now it was taken for a whole run, and the worker may have no room for a part.
+            let is_news = self.mirror().queue.note_split(sweep);
+            if is_news || open_attempt_count > 0 || self.mirror().rendezvous_slots.defer(sweep) {
                 return Ok(None);
             }
             let rendezvous = Rendezvous { attempt: id, followers, invitation: None };

@@ -95,7 +95,7 @@ impl Server {
                 if mirror.has_lost_a_lender(*worker, room) {
                     return Wait::Outdated;
                 }
-                if is_idle && let Some(slot) = mirror.rendezvous_slots.offer(*worker, room) {
+                if is_idle && let Some(slot) = mirror.invitation_for(*worker, status, room) {
                     return Wait::Invited(slot);
                 }
                 if is_idle && mirror.rendezvous_slots.will_want(*worker) {
@@ -142,8 +142,10 @@ impl Server {
             Work::Attempt { run, open_attempt_count } => {
                 let (attempt, _counted) =
                     (AttemptId { worker, claim, run }, self.admission.load.count());
-                let begun = self.begin(attempt, sweep, &status.name, open_attempt_count).await;
-                if begun.is_err() || self.mirror().rendezvous_slots.is_deferred(sweep) {
+                let begun = self.begin(attempt, sweep, status, open_attempt_count).await;
+                if begun.is_err()
+                    || matches!(begun, Ok(None)) && self.mirror().queue.is_split(sweep)
+                {
                     self.mirror().queue.release(run);
                 }
                 (attempt, begun?)

@@ -5,6 +5,7 @@ use fabric_study::MeasuredRun;
 
 use super::Server;
 use crate::error::{At, Result};
+use crate::run::with_outline_of;
 use crate::{RunRecord, RunResult};
 
 impl Server {
@@ -16,8 +17,7 @@ impl Server {
         let json = self.read_file(*file).await?;
         let whole: MeasuredRun = serde_json::from_slice(&json).at(&self.store.path(*file))?;
         // The record's summary has `saved`, `copies` and `attempts` as the commit left them.
-        let summary =
-            fabric_records::Summary { loads: whole.summary.loads, ..measured.summary.clone() };
+        let summary = with_outline_of(&measured.summary, whole.summary);
         *measured = MeasuredRun { summary, ..whole };
         Ok(())
     }

@@ -23,7 +23,7 @@ use crate::etcd::{Entry, Op, Range};
 use crate::ledger::{LEASE, Ledger, keys};
 use crate::members::server_name;
 use crate::replica::Boot;
-use crate::{Cause, Hash, RunRecord, WorkerId};
+use crate::{Hash, WorkerId};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// A server writes a heartbeat to etcd, and sees it again through its own watch. If it has seen
@@ -32,9 +32,6 @@ const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// The server that ends a run gets this long to clear its entry, before the others do.
 const TIME_TO_CLEAR: Duration = Duration::from_secs(1);
-/// Workers that have joined a split run do nothing else while it gathers the rest. So one that had too few rests for twice as many
-/// seconds after each attempt.
-const MAX_REST_DOUBLINGS: usize = 6;
 
 #[derive(Default)]
 pub(super) struct Mirror {
@@ -93,22 +90,7 @@ impl Mirror {
             self.changed_runs.insert(key);
             self.attempted.remove(&key);
             if !is_gone {
-                let run: RunRecord = entry.parse()?;
-                let (open, crashed_on) = (run.open_attempts(), run.crashed_on());
-                let is_ending = !run.state.is_pending();
-                let (wanted_by, too_large_for) = (Vec::new(), run.workers_of(Cause::OutOfMemory));
-                let doublings = run.streak_of(Cause::TooFewFollowers).min(MAX_REST_DOUBLINGS);
-                let rests_until =
-                    (doublings > 0).then(|| Instant::now() + Duration::from_secs(1 << doublings));
-                let run = PendingRun {
-                    wanted_by,
-                    open,
-                    crashed_on,
-                    too_large_for,
-                    rests_until,
-                    is_ending,
-                    was_tried: true,
-                };
+                let run = PendingRun::after(&entry.parse()?);
                 self.attempted.insert(key, (run, Instant::now()));
             }
         } else if is_in(keys::WORKERS) && is_gone {

@@ -7,6 +7,7 @@ use std::cell::LazyCell;
 use std::time::Duration;
 
 use super::mirror::Mirror;
+use super::offers::Offer;
 use super::queue::Turn;
 use crate::api::RunPace;
 use crate::{AttemptId, Hash, WorkerId};
@@ -17,6 +18,8 @@ pub(super) const NOTICEABLY_FASTER: f64 = 1.2;
 const THREAD_SCALING: f64 = 0.7;
 /// A move must gain twice what it costs, and this many seconds more.
 const MIN_GAIN_SECONDS: f64 = 2.0;
+/// After its first move a run stays for as long as a move takes, and at least so long.
+const MIN_STAY_SECONDS: f64 = 1.0;
 /// A run gives its core to one whose cost is unknown only if it has this many times the least gain left.
 const GAINS_FOR_A_TRIAL: f64 = 5.0;
 /// A run gives its core to another of its sweep only if it has less than this share of that one's work left.
@@ -30,6 +33,13 @@ const MOVES_AT_ONCE: usize = 12;
 /// An heir waits this long for its run, and as long as this many moves should take.
 const PATIENCE: Duration = Duration::from_secs(10);
 const MOVES_OF_PATIENCE: f64 = 5.0;
+
+/// The cores of one worker that a run could have.
+pub(super) struct Cores {
+    pub count: usize,
+    /// The sweep that waits for them, if any does.
+    pub wanted_by: Option<Hash>,
+}
 
 /// A pending run as far as it has been measured.
 #[derive(Clone, Copy)]
@@ -78,15 +88,14 @@ impl Mirror {
         longest.map_or(turn, |it| Turn { run: it.run, ..turn })
     }
 
-    /// Of the runs that would gain by moving to a `worker` with so many `free` cores of this `speed`, the one
-    /// that would otherwise end last. While some sweep is `waiting` for those cores, a run moves only if it is
+    /// Of the runs that would gain by moving to a `worker` whose cores have this `speed`, the one
+    /// that would otherwise end last. While some sweep waits for those cores, a run moves only if it is
     /// stalled, or if it is interactive, of another sweep, and gains without more cores.
     pub fn run_to_move(
         &self,
         worker: WorkerId,
         speed: f64,
-        free: usize,
-        waiting: Option<Hash>,
+        cores_for: impl Fn(&Turn<'_>) -> Cores,
         may_come: impl Fn(&Turn<'_>) -> bool,
     ) -> Option<Turn<'_>> {
         let may_begin = self.queue.moves() < MOVES_AT_ONCE;
@@ -95,13 +104,17 @@ impl Mirror {
         let cores = LazyCell::new(|| self.cores());
         let candidates = paces.filter(|it| self.queue.is_settled(it.attempt)).filter_map(|pace| {
             let load = self.load_of(pace.attempt.run);
+            let turn = self.queue.turn_of(load.run, Duration::ZERO)?;
+            let Cores { count: free @ 1.., wanted_by: waiting } = cores_for(&turn) else {
+                return None;
+            };
             // A sampled run's leader rightly waits for its helpers.
             let seconds = if pace.is_stalled && self.offer_of(load.run).is_none() {
                 f64::INFINITY
             } else {
                 let most =
                     free.min(if waiting.is_some() { pace.threads } else { pace.useful_threads });
-                let work = load.work_left.filter(|_| !self.depends_on_helpers(load.run))?;
+                let work = load.work_left.filter(|_| self.may_move(load.run))?;
                 let work_there = work + if pace.would_restart { pace.work_done } else { 0.0 };
                 let pays = |threads| {
                     let there = rate(speed, threads);
@@ -114,9 +127,8 @@ impl Mirror {
                     && (most == 1 || pays(most.min(self.share_of(*cores, load.run))));
                 pays.then_some(work / load.rate)?
             };
-            let turn = self.queue.turn_of(load.run, Duration::ZERO).filter(&may_come)?;
             let goes_first = waiting.is_none_or(|sweep| turn.is_interactive && turn.sweep != sweep);
-            (goes_first || seconds.is_infinite()).then_some((seconds, turn))
+            ((goes_first || seconds.is_infinite()) && may_come(&turn)).then_some((seconds, turn))
         });
         candidates.max_by(|a, b| a.0.total_cmp(&b.0).then(a.1.run.cmp(&b.1.run))).map(|it| it.1)
     }
@@ -171,10 +183,19 @@ impl Mirror {
         })
     }
 
-    /// Whether helpers have more of a sampled run's cores than its leader. The leader's speed then matters little,
-    /// and a move would throw away all their windows.
-    fn depends_on_helpers(&self, run: Hash) -> bool {
-        self.offer_of(run).is_some_and(|offer| offer.left.helping > self.threads_of(run))
+    /// Whether a run that is under way may move for the sake of speed.
+    ///
+    /// Speeds and the work left are only estimates, so each move doubles the time that a run must stay. A sampled run
+    /// also stays while it depends on windows: its leader's speed then matters little, and a move would throw them away.
+    fn may_move(&self, run: Hash) -> bool {
+        let (Some(pending), Some(pace)) = (self.queue.pending(run), self.present_pace(run)) else {
+            return false;
+        };
+        let stay = pace.move_seconds.max(MIN_STAY_SECONDS) * ((pending.moves as f64).exp2() - 1.0);
+        let depends_on_windows =
+            |it: &Offer| it.left.is_awaited || it.left.helping > self.threads_of(run);
+        self.queue.age_of(pace.attempt).is_some_and(|age| age.as_secs_f64() >= stay)
+            && !self.offer_of(run).is_some_and(depends_on_windows)
     }
 
     fn present_pace(&self, run: Hash) -> Option<&RunPace> {
@@ -197,7 +218,8 @@ impl Mirror {
         let speed =
             attempt.and_then(|id| self.workers.get(&id.worker)).map_or(0.0, |it| it.pace.speed);
         let has_checkpoints = self.present_pace(run).is_some_and(|it| !it.would_restart);
-        let loses_nothing = has_checkpoints && !self.depends_on_helpers(run);
+        // The work that a sampled run has left is mostly its windows', so it says too little for a swap.
+        let loses_nothing = has_checkpoints && self.offer_of(run).is_none() && self.may_move(run);
         let is_measured = |id| speed > 0.0 && self.queue.is_settled(id) && loses_nothing;
         let slowdown = pace.map_or(1.0, |it| self.paces.slowdown(it.attempt.worker));
         Load {
@@ -229,7 +251,8 @@ fn least_gain(move_seconds: f64) -> f64 {
 mod tests {
     use super::*;
     use crate::api::{Room, WorkerPace, WorkerStatus};
-    use crate::server::offers::Offer;
+    use crate::clock;
+    use crate::server::matching::Work;
     use crate::server::queue::PendingRun;
 
     /// Gives a worker of speed 1 a run that has so much work behind it, and 100 left.
@@ -253,8 +276,12 @@ mod tests {
         mirror.note_worker(worker, WorkerStatus { threads: 1, pace, ..WorkerStatus::default() });
     }
 
+    fn one_core(_: &Turn<'_>) -> Cores {
+        Cores { count: 1, wanted_by: None }
+    }
+
     fn run_for_a_fast_worker(mirror: &Mirror) -> Option<Hash> {
-        mirror.run_to_move(WorkerId(-1), 2.0, 1, None, |_| true).map(|it| it.run)
+        mirror.run_to_move(WorkerId(-1), 2.0, one_core, |_| true).map(|it| it.run)
     }
 
     #[test]
@@ -284,7 +311,7 @@ mod tests {
     fn a_run_that_needs_far_more_than_its_peers_moves_once_to_a_worker_that_seems_no_faster() {
         let mut mirror = Mirror::default();
         let to_move = |mirror: &Mirror| {
-            mirror.run_to_move(WorkerId(-1), 1.0, 1, None, |_| true).map(|it| it.run)
+            mirror.run_to_move(WorkerId(-1), 1.0, one_core, |_| true).map(|it| it.run)
         };
         (0..10).for_each(|number| begin(&mut mirror, number, 0.0, false));
         begin(&mut mirror, 10, 200.0, false);
@@ -326,6 +353,47 @@ mod tests {
             run_for_a_fast_worker(&mirror).is_some()
         });
         assert_eq!(moves, [true, false]);
+    }
+
+    #[test]
+    fn a_run_moves_to_the_cores_that_a_helper_has_and_not_to_those_of_the_helpers_leader() {
+        let moves = [1, 3].map(|cores| {
+            let mut mirror = Mirror::default();
+            let [long, short] = [0, 1].map(|number| {
+                begin(&mut mirror, number, 20.0, false);
+                let mut status = mirror.workers[&WorkerId(number)].clone();
+                let pace = &mut status.pace.runs[0];
+                (pace.useful_threads, pace.threads) = (8, if number == 0 { 1 } else { 3 });
+                pace.work_left = Some(if number == 0 { 1000.0 } else { 100.0 });
+                let run = pace.attempt.run;
+                mirror.note_worker(WorkerId(number), WorkerStatus { threads: 3, ..status });
+                run
+            });
+            let pace = WorkerPace { speed: 1.0, runs: Vec::new() };
+            let helper = WorkerStatus { threads: cores, pace, ..WorkerStatus::default() };
+            let room =
+                Room { lenders: vec![short], helping: vec![(short, cores)], ..Room::default() };
+            let found = mirror.find_work((0, 1), WorkerId(2), &helper, &room);
+            found.map(|it| {
+                matches!(it.work, Work::Attempt { run, .. } if run == long) && it.threads == 3
+            })
+        });
+        assert_eq!(moves, [None, Some(true)]);
+    }
+
+    #[test]
+    fn each_move_doubles_the_time_that_a_run_must_stay() {
+        clock::advance(Duration::ZERO);
+        let mut mirror = Mirror::default();
+        begin(&mut mirror, 0, 20.0, false);
+        let run = mirror.queue.attempts().next().unwrap().run;
+        let pending = PendingRun { moves: 5, ..mirror.queue.pending(run).unwrap().clone() };
+        mirror.queue.set(run, Some(pending));
+        let moves = [30, 2].map(|seconds| {
+            clock::advance(Duration::from_secs(seconds));
+            run_for_a_fast_worker(&mirror).is_some()
+        });
+        assert_eq!(moves, [false, true]);
     }
 
     #[test]

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use crate::api::OfferWindows;
+use crate::clock;
 
 /// A leader repeats its offer every 2 s, so one that is older shows that it has stopped.
 const LIFETIME: Duration = Duration::from_secs(8);
@@ -20,7 +21,7 @@ pub(super) struct Offer {
 
 impl Offer {
     pub fn after(earlier: Option<Self>, offer: OfferWindows) -> Self {
-        let (heard, served) = (Instant::now(), earlier.as_ref().and_then(|it| it.served));
+        let (heard, served) = (clock::now(), earlier.as_ref().and_then(|it| it.served));
         let since = earlier.filter(|it| !it.was_empty).map_or(heard, |it| it.since);
         Self { was_empty: offer.cores == 0, left: offer, since, served, heard }
     }
@@ -29,11 +30,14 @@ impl Offer {
     pub fn of(attempt: crate::AttemptId, cores: usize) -> Self {
         let keys = crate::config::KeyPair { certificate: String::new(), key: String::new() };
         let invitation = crate::api::Invitation { address: ([127, 0, 0, 1], 1).into(), keys };
-        Self::after(None, OfferWindows { attempt, invitation, cores, helping: 0 })
+        Self::after(
+            None,
+            OfferWindows { attempt, invitation, cores, helping: 0, is_awaited: false },
+        )
     }
 
     pub fn is_fresh(&self) -> bool {
-        self.heard.elapsed() < LIFETIME
+        clock::since(self.heard) < LIFETIME
     }
 
     /// Sends it a worker of so many `threads`, and returns how many of them it could use.
@@ -41,7 +45,7 @@ impl Offer {
         let threads = self.left.cores.min(threads.max(1));
         self.left.cores -= threads;
         self.left.helping = self.left.helping.saturating_add(threads);
-        self.served = Some(Instant::now());
+        self.served = Some(clock::now());
         threads
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::{Duration, Instant};
 
-use crate::{AttemptId, Hash, SweepRequest, WorkerId};
+use crate::{AttemptId, Cause, Hash, RunRecord, SweepRequest, WorkerId, clock};
 
 /// Servers choose at the same time. Each looks this far into a sweep for a run that the others
 /// will leave to it.
@@ -17,6 +17,9 @@ const USAGE_FADES_IN: Duration = Duration::from_secs(20);
 /// An owner keeps a core until they are ahead by this many core-seconds. Two owners then take turns of about 10 s
 /// at a core that cannot be divided.
 pub(super) const USAGE_MARGIN: f64 = 5.0;
+/// Workers that have joined a split run do nothing else while it gathers the rest. So one that had too few rests for twice as many
+/// seconds after each attempt.
+const MAX_REST_DOUBLINGS: usize = 6;
 
 #[derive(Default)]
 pub(super) struct Queue {
@@ -42,18 +45,41 @@ pub(super) struct PendingRun {
     pub wanted_by: Vec<SweepRequest>,
     /// Oldest first. A second one is the heir of the first.
     pub open: Vec<AttemptId>,
-    pub crashed_on: Vec<WorkerId>,
+    /// The machines on which it has crashed, or whose disks have failed it.
+    pub failed_on: Vec<String>,
     /// The workers that have too little memory for it.
     pub too_large_for: Vec<WorkerId>,
     /// If its last attempt had too few followers, when the next may begin.
     pub rests_until: Option<Instant>,
     /// It has ended in the ledger, and its record is on its way to the stores.
     pub is_ending: bool,
-    /// Whether it has had an attempt.
+    /// See [`RunRecord::was_tried`].
     pub was_tried: bool,
+    /// How many heirs it has had.
+    pub moves: usize,
 }
 
 impl PendingRun {
+    /// What follows from the attempts in a run's entry in the ledger. It lacks the sweeps that want it.
+    pub fn after(run: &RunRecord) -> Self {
+        let doublings = run.streak_of(Cause::TooFewFollowers).min(MAX_REST_DOUBLINGS);
+        Self {
+            wanted_by: Vec::new(),
+            open: run.open_attempts(),
+            failed_on: run.failed_on(),
+            too_large_for: run.workers_of(Cause::OutOfMemory),
+            rests_until: (doublings > 0)
+                .then(|| clock::now() + Duration::from_secs(1 << doublings)),
+            is_ending: !run.state.is_pending(),
+            was_tried: run.was_tried(),
+            moves: run.attempts.iter().filter(|it| it.heir_of.is_some()).count(),
+        }
+    }
+
+    pub fn is_wanted_by(&self, owner: &str) -> bool {
+        self.wanted_by.iter().any(|it| it.owner == owner)
+    }
+
     /// The run of a sweep that is named after its `owner`.
     #[cfg(test)]
     pub fn of(owner: &str, is_interactive: bool) -> Self {
@@ -63,7 +89,7 @@ impl PendingRun {
     }
 
     pub fn is_resting(&self) -> bool {
-        self.rests_until.is_some_and(|until| Instant::now() < until)
+        self.rests_until.is_some_and(|until| clock::now() < until)
     }
 
     fn is_taken(&self) -> bool {
@@ -81,6 +107,8 @@ struct Entry {
 struct SweepQueue {
     owner: String,
     is_interactive: bool,
+    /// Whether this server has found that its runs are split.
+    is_split: bool,
     /// Since when one of its runs has always been waiting.
     waiting_since: Option<Instant>,
     /// By position.
@@ -118,10 +146,10 @@ impl Queue {
         let after = pending_run.as_ref().map_or(&[][..], |pending_run| &pending_run.open);
         for id in before.iter().filter(|id| !after.contains(id)) {
             self.open.remove(id);
-            self.last_ended = Some(Instant::now());
+            self.last_ended = Some(clock::now());
         }
         self.moves = self.moves + usize::from(after.len() > 1) - usize::from(before.len() > 1);
-        after.iter().for_each(|&id| _ = self.open.entry(id).or_insert_with(Instant::now));
+        after.iter().for_each(|&id| _ = self.open.entry(id).or_insert_with(clock::now));
         self.replace(
             run,
             pending_run.map(|pending_run| Entry { is_taken: pending_run.is_taken(), pending_run }),
@@ -135,12 +163,12 @@ impl Queue {
     /// an urgent run, then to the owner with the least usage, and then to whoever has waited longest.
     ///
     /// A run counts as under way until its result is committed. So that a run which was handed on does not take
-    /// its core back in that gap, it counts as under way too if the core is one that another owner has `just_left`,
+    /// its core back in that gap, it counts as under way too if the core is one that another owner's run has `just_left`,
     /// and that owner keeps the core for a whole turn.
     pub fn next(
         &self,
         (index, count): (usize, usize),
-        just_left: Option<&str>,
+        just_left: Option<&PendingRun>,
         takes_sweep: impl Fn(&Turn<'_>) -> bool,
         is_eligible: impl Fn(Hash) -> bool,
     ) -> Option<Turn<'_>> {
@@ -151,7 +179,8 @@ impl Queue {
         let owners = self.owners();
         let (turn, queue) = turns.min_by_key(|(turn, queue)| {
             let (running, last_turn) = owners[turn.owner];
-            let is_returning = !turn.is_new && just_left.is_some_and(|it| it != turn.owner);
+            let is_returning =
+                !turn.is_new && just_left.is_some_and(|it| !it.is_wanted_by(turn.owner));
             let margin = if is_returning { USAGE_MARGIN } else { 0.0 };
             let usage = (self.usage_of(turn.owner) + margin) as u64;
             let of_owner = (running + usize::from(is_returning), !turn.is_urgent(), usage);
@@ -167,7 +196,7 @@ impl Queue {
     pub fn turns(&self) -> impl Iterator<Item = Turn<'_>> {
         self.sweep_queues.iter().filter_map(|(&sweep, queue)| {
             let SweepQueue { ref owner, is_interactive, waiting_since, ref waiting, .. } = *queue;
-            let (run, waited) = (waiting.first()?.1, waiting_since?.elapsed());
+            let (run, waited) = (waiting.first()?.1, clock::since(waiting_since?));
             let is_new = !self.pending(run)?.was_tried;
             Some(Turn { run, sweep, owner, is_interactive, is_new, waited })
         })
@@ -221,12 +250,12 @@ impl Queue {
     /// For how long a sweep has had runs waiting and none under way.
     pub fn stalled_for(&self, sweep: Hash) -> Option<Duration> {
         let queue = self.sweep_queues.get(&sweep).filter(|queue| queue.running.is_empty())?;
-        Some(queue.waiting_since?.elapsed())
+        Some(clock::since(queue.waiting_since?))
     }
 
     /// Keeps a run from this server's other callers until the ledger says who has it.
     pub fn reserve(&mut self, run: Hash) {
-        self.reserved.insert(run, Instant::now());
+        self.reserved.insert(run, clock::now());
         self.set_reserved(run, true);
     }
 
@@ -241,19 +270,30 @@ impl Queue {
         self.release(run);
         for request in self.entries.get(&run).into_iter().flat_map(|it| &it.pending_run.wanted_by) {
             if let Some(queue) = self.sweep_queues.get_mut(&request.sweep) {
-                queue.set_aside_at = Some(Instant::now());
+                queue.set_aside_at = Some(clock::now());
             }
         }
     }
 
     pub fn is_set_aside(&self, sweep: Hash) -> bool {
         let at = self.sweep_queues.get(&sweep).and_then(|it| it.set_aside_at);
-        at.is_some_and(|at| at.elapsed() < SET_ASIDE_FOR)
+        at.is_some_and(|at| clock::since(at) < SET_ASIDE_FOR)
+    }
+
+    /// Notes that a sweep's runs are split, and returns whether that is news.
+    pub fn note_split(&mut self, sweep: Hash) -> bool {
+        let queue = self.sweep_queues.get_mut(&sweep);
+        queue.is_some_and(|it| !std::mem::replace(&mut it.is_split, true))
+    }
+
+    pub fn is_split(&self, sweep: Hash) -> bool {
+        self.sweep_queues.get(&sweep).is_some_and(|it| it.is_split)
     }
 
     /// For callers that hung up half-way.
     pub fn release_forgotten(&mut self) {
-        let old = self.reserved.iter().filter(|(_, since)| since.elapsed() > RESERVATION_TIMEOUT);
+        let old =
+            self.reserved.iter().filter(|(_, since)| clock::since(**since) > RESERVATION_TIMEOUT);
         Vec::from_iter(old.map(|(&run, _)| run)).into_iter().for_each(|run| self.release(run));
     }
 
@@ -310,7 +350,7 @@ impl Queue {
 
     /// For how long this server has known of an open attempt.
     pub fn age_of(&self, id: AttemptId) -> Option<Duration> {
-        self.open.get(&id).map(Instant::elapsed)
+        self.open.get(&id).map(|&it| clock::since(it))
     }
 
     /// The runs of a `sweep` that wait, in order, and those that are under way.
@@ -322,13 +362,6 @@ impl Queue {
 
     pub fn running_of(&self, sweep: Hash) -> impl Iterator<Item = Hash> {
         self.sweep_queues.get(&sweep).into_iter().flat_map(|queue| queue.running.iter().copied())
-    }
-
-    /// Makes it seem that so much time has `passed`.
-    #[cfg(test)]
-    pub fn age_by(&mut self, passed: Duration) {
-        let waits = self.sweep_queues.values_mut().filter_map(|it| it.waiting_since.as_mut());
-        waits.chain(self.open.values_mut()).for_each(|since| *since -= passed);
     }
 
     /// How many runs wait, and how many are under way.
@@ -375,7 +408,7 @@ impl Queue {
                     sweep_queue.last_turn = self.turns;
                 } else {
                     if sweep_queue.waiting.is_empty() {
-                        sweep_queue.waiting_since = Some(Instant::now());
+                        sweep_queue.waiting_since = Some(clock::now());
                     }
                     sweep_queue.waiting.insert((request.position, run));
                 }

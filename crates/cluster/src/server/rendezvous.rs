@@ -9,12 +9,15 @@ use std::sync::Arc;
 
 use super::Server;
 use super::limits::{check_limit, json_bytes};
-use crate::api::{CloseRendezvous, Invitation, Invite, Rendezvous, Room};
+use super::mirror::Mirror;
+use crate::api::{CloseRendezvous, Invitation, Invite, Rendezvous, Room, WorkerStatus};
 use crate::error::Result;
 use crate::{AttemptId, Hash, WorkerId};
 
 /// A worker that is sent may never arrive, and the leader turns away any that it does not need.
 const OVERBOOKING: usize = 2;
+/// The parts of split runs hold no cores, so this bounds them: a worker has at most so many of each owner's for each thread.
+const PARTS_PER_THREAD: usize = 2;
 /// An invitation holds a certificate and a key, and must fit in this many bytes.
 pub(super) const MAX_INVITATION_BYTES: usize = 16 << 10;
 
@@ -68,11 +71,7 @@ impl RendezvousSlots {
         Some(Hash::of(format!("{} {followers}", attempt.run).as_bytes()))
     }
 
-    pub fn offer(
-        &mut self,
-        worker: WorkerId,
-        room: &Room,
-    ) -> Option<(AttemptId, Invitation, Hash)> {
+    fn offer(&mut self, worker: WorkerId, room: &Room) -> Option<(AttemptId, Invitation, Hash)> {
         let Rendezvous { attempt, followers, invitation } = self.rendezvous.as_ref()?;
         let is_new = attempt.worker != worker && !self.sent.contains(&worker);
         let has_room = self.sent.len() < followers.saturating_mul(OVERBOOKING);
@@ -80,6 +79,26 @@ impl RendezvousSlots {
         let invitation = invitation.as_ref().filter(|_| is_new && has_room && fits)?;
         self.sent.push(worker);
         Some((*attempt, invitation.clone(), self.partition()?))
+    }
+}
+
+impl Mirror {
+    /// The split run that a worker should follow, with its invitation and the key of its partition.
+    pub fn invitation_for(
+        &mut self,
+        id: WorkerId,
+        worker: &WorkerStatus,
+        room: &Room,
+    ) -> Option<(AttemptId, Invitation, Hash)> {
+        let run = self.rendezvous_slots.rendezvous.as_ref()?.attempt.run;
+        let turn = self.queue.turn_of(run, Default::default());
+        let has_room = turn.is_none_or(|it| self.has_room_for_a_part(it.owner, worker, room));
+        has_room.then(|| self.rendezvous_slots.offer(id, room))?
+    }
+
+    pub fn has_room_for_a_part(&self, owner: &str, worker: &WorkerStatus, room: &Room) -> bool {
+        let parts = room.parts.iter().filter_map(|&run| self.queue.pending(run));
+        parts.filter(|it| it.is_wanted_by(owner)).count() < PARTS_PER_THREAD * worker.threads.max(1)
     }
 }
 

@@ -96,7 +96,7 @@ impl Server {
         let files = record.files();
         let Some(result) = &mut record.result else {
             let (run, state) = (record.key.short(), record.state);
-            return Err(Kind::Invalid.because(format!("run {run} has no result: it is {state}")));
+            return Err(Kind::Gone.because(format!("run {run} has no result: it is {state}")));
         };
         self.recount(files).await?.record_in(result);
         self.load_figures(&mut record).await?;

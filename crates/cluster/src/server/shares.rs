@@ -1,18 +1,30 @@
 //! How much of the cluster each owner has, and whose runs must lend their cores. It does no I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::mirror::Mirror;
 use super::queue::{Turn, USAGE_MARGIN};
+use crate::api::Room;
 use crate::ledger::{Loan, Loans};
 use crate::{Hash, SweepRequest, WorkerId};
 
 /// An owner must be ahead by this factor besides the margin, since the shares of many short runs fluctuate.
 const USAGE_RATIO: f64 = 1.05;
+/// A run that two owners want gives way to an interactive run of one of them that is urgent, or has stood still so long.
+const TURN_OF_A_COMMON_RUN: Duration = Duration::from_secs(10);
 
 /// The cores of each owner who has pending runs.
 pub(super) type Shares<'a> = BTreeMap<&'a str, usize>;
+
+/// Work that would borrow from the runs of one worker.
+pub(super) struct Borrower<'a> {
+    pub turn: Turn<'a>,
+    pub shares: Shares<'a>,
+    /// The owners of the waiting runs that the worker could take.
+    pub rivals: &'a [&'a str],
+    pub room: &'a Room,
+}
 
 /// What the ledger says of the runs that have lent their cores.
 #[derive(Default)]
@@ -68,9 +80,16 @@ impl Mirror {
         shares
     }
 
+    /// A run that waits for its lenders' memory uses nothing, and they go on meanwhile.
     pub fn note_usage(&mut self, passed: Duration) {
-        let shares = self.shares(|_, _| false).into_iter();
-        let cores = shares.map(|(owner, cores)| (owner.to_owned(), cores)).collect();
+        let loans = self.lent.by_worker.values().flat_map(|it| &it.runs);
+        let awaited = loans.filter(|it| self.queue.first_attempt(it.run).is_some());
+        let awaited = BTreeMap::from_iter(awaited.filter_map(|it| Some((it.run, it.awaited_by?))));
+        let mut shares = self.shares(|_, run| awaited.contains_key(&run));
+        for &run in BTreeSet::from_iter(awaited.values()) {
+            self.adjust(&mut shares, run, |share| share.saturating_sub(self.threads_of(run)));
+        }
+        let cores = shares.into_iter().map(|(owner, cores)| (owner.to_owned(), cores)).collect();
         self.queue.note_usage(cores, passed);
     }
 
@@ -85,43 +104,103 @@ impl Mirror {
     pub fn may_borrow(&self, turn: &Turn<'_>, shares: &Shares<'_>) -> bool {
         turn.is_interactive
             || shares[turn.owner] > self.queue.counts_of(turn.sweep).1
-            || shares.keys().any(|owner| self.owes(owner, turn, shares))
+            || shares.keys().any(|owner| self.owes(owner, turn, shares, &[]))
     }
 
-    /// Those of a worker's `runs` whose cores the work of a `turn` may borrow, one after another, with their threads.
-    pub fn lenders<'a>(
-        &'a self,
-        turn: &'a Turn<'_>,
-        mut shares: Shares<'a>,
-        runs: &'a [Hash],
-    ) -> impl Iterator<Item = (Hash, usize)> {
-        let has_none = self.queue.counts_of(turn.sweep).1 == 0;
-        runs.iter().filter_map(move |&run| {
-            let threads = self.threads_of(run);
-            let gives_way = |it: &SweepRequest| {
-                if it.owner != turn.owner {
-                    return self.owes(&it.owner, turn, &shares);
-                }
-                let is_waiting = self.queue.first_attempt(turn.run).is_none();
-                turn.is_interactive && !it.is_interactive
-                    || turn.is_urgent() && has_none
-                    || is_waiting && threads > 1 && threads > self.cores_for(run)
-            };
-            self.queue.pending(run).filter(|it| it.wanted_by.iter().all(gives_way))?;
-            *shares.get_mut(turn.owner)? += 1;
-            self.adjust(&mut shares, run, |share| share.saturating_sub(threads));
+    /// The runs whose cores may be borrowed, one after another, and how many each has.
+    pub fn lenders(&self, mut borrower: Borrower<'_>) -> Vec<(Hash, usize)> {
+        let (turn, room) = (borrower.turn, borrower.room);
+        let is_waiting = self.queue.first_attempt(turn.run).is_none();
+        let lenders = room.lenders.iter().filter_map(|&run| {
+            let threads = self.cores_in(room, run);
+            let has_too_many = is_waiting && threads > 1 && threads > self.even_share(run);
+            self.gives_way(run, &borrower, has_too_many).then_some(())?;
+            *borrower.shares.get_mut(turn.owner)? += 1;
+            self.adjust(&mut borrower.shares, run, |share| share.saturating_sub(threads));
             Some((run, threads))
+        });
+        lenders.collect()
+    }
+
+    /// The runs that must leave a worker so that a run which is too large for it fits, if that is fair. It is if they
+    /// would have to lend their cores. An owner who has nothing under way may need them all.
+    pub fn lenders_of_memory(&self, mut borrower: Borrower<'_>) -> Option<Vec<(Hash, usize)>> {
+        let (turn, room) = (borrower.turn, borrower.room);
+        let mut lacking = room.lacking.iter().find(|it| it.0 == turn.sweep)?.1;
+        let (has_any, mut lenders) = (borrower.shares[turn.owner] > 0, Vec::new());
+        for &(run, bytes) in &room.holders {
+            if lacking == 0 || !self.gives_way(run, &borrower, false) {
+                continue;
+            }
+            let threads = self.cores_in(room, run);
+            if has_any {
+                self.adjust(&mut borrower.shares, run, |share| share.saturating_sub(threads));
+            }
+            lenders.push((run, threads));
+            lacking = lacking.saturating_sub(bytes);
+        }
+        (lacking == 0).then_some(lenders)
+    }
+
+    /// Whether a run of this `turn`'s owner has lent its cores, and still shares them. That can take minutes, in which
+    /// the owner seems to have fewer, and would start ever more runs there. Only an urgent run may.
+    pub fn has_yet_to_leave(&self, turn: &Turn<'_>, room: &Room) -> bool {
+        let mut lending = room.lending.iter().filter_map(|&run| self.queue.pending(run));
+        let is_own = |it: &SweepRequest| {
+            it.owner == turn.owner && (it.is_interactive || !turn.is_interactive)
+        };
+        !turn.is_urgent() && lending.any(|it| it.wanted_by.iter().any(is_own))
+    }
+
+    /// The helpers in a worker's `room` that must give their cores to a run of their own owner, and how many each has.
+    pub fn own_helpers(&self, turn: &Turn<'_>, room: &Room) -> Vec<(Hash, usize)> {
+        let is_own = |it: &SweepRequest| {
+            it.owner == turn.owner && (turn.is_interactive || !it.is_interactive)
+        };
+        let helpers = room.helping.iter().copied();
+        helpers
+            .filter(|it| self.queue.pending(it.0).is_some_and(|it| it.wanted_by.iter().all(is_own)))
+            .collect()
+    }
+
+    /// The cores that a `run` has in a worker's `room`, where it may have only a helper.
+    fn cores_in(&self, room: &Room, run: Hash) -> usize {
+        room.helping.iter().find(|it| it.0 == run).map_or_else(|| self.threads_of(run), |it| it.1)
+    }
+
+    /// Whether everybody who wants a `run` must let the borrower go first. The borrower's own owner also must if the run
+    /// `has_too_many` cores.
+    fn gives_way(&self, run: Hash, borrower: &Borrower<'_>, has_too_many: bool) -> bool {
+        let Borrower { turn, shares, rivals, room } = borrower;
+        let Some(pending) = self.queue.pending(run) else { return false };
+        let is_waiting = self.queue.first_attempt(turn.run).is_none();
+        let is_helper = room.helping.iter().any(|it| it.0 == run);
+        // A run that two owners want counts for both, so their shares cannot say whose turn it is.
+        let has_had_turn = || {
+            let stalled_for = self.queue.stalled_for(turn.sweep);
+            turn.is_urgent() || stalled_for.is_some_and(|it| it >= TURN_OF_A_COMMON_RUN)
+        };
+        let is_own_turn =
+            turn.is_interactive && is_waiting && pending.is_wanted_by(turn.owner) && has_had_turn();
+        pending.wanted_by.iter().all(|request| match request.owner == turn.owner {
+            true => {
+                turn.is_interactive && !request.is_interactive
+                    || turn.is_urgent() && self.queue.counts_of(turn.sweep).1 == 0
+                    || is_waiting && is_helper && turn.is_interactive == request.is_interactive
+                    || has_too_many
+            }
+            false => is_own_turn || self.owes(&request.owner, turn, shares, rivals),
         })
     }
 
-    /// Whether an `owner` must give a core to the work of a `turn`. That takes a larger share, and that nobody with a
-    /// still smaller one is waiting.
-    fn owes(&self, owner: &str, turn: &Turn<'_>, shares: &Shares<'_>) -> bool {
+    /// Whether an `owner` must give a core to the work of a `turn`. That takes a larger share, and that none of the
+    /// `rivals` has a still smaller one.
+    fn owes(&self, owner: &str, turn: &Turn<'_>, shares: &Shares<'_>, rivals: &[&str]) -> bool {
         let own = shares[turn.owner];
         let [usage, own_usage] = [owner, turn.owner].map(|it| self.queue.usage_of(it));
         shares[owner] > own
             && (turn.is_urgent() || usage > own_usage * USAGE_RATIO + USAGE_MARGIN)
-            && self.queue.waiting_owners().all(|it| it == turn.owner || shares[it] >= own)
+            && rivals.iter().all(|&it| it == turn.owner || shares[it] >= own)
     }
 
     fn adjust(&self, shares: &mut Shares<'_>, run: Hash, to: impl Fn(usize) -> usize) {
@@ -159,7 +238,10 @@ mod tests {
         mirror.queue.set(run, Some(pending));
         let turn = mirror.queue.turns().find(|it| it.run == run).unwrap();
         let shares = mirror.shares(|_, run| runs.contains(&run));
-        let lenders = mirror.lenders(&turn, shares, runs).map(|it| it.0).collect();
+        let room = &Room { lenders: runs.to_vec(), ..Room::default() };
+        let rivals = &Vec::from_iter(mirror.queue.waiting_owners());
+        let lenders = mirror.lenders(Borrower { turn, shares, rivals, room });
+        let lenders = lenders.into_iter().map(|it| it.0).collect();
         mirror.queue.set(run, None);
         lenders
     }
@@ -217,7 +299,7 @@ mod tests {
         mirror.offers.insert(sampled, Offer::of(attempt, 100));
         assert_eq!(victims(&mut mirror, "ann", &bobs), bobs[..1]);
 
-        let runs = vec![Loan { run: bobs[0], for_windows_of: Some(sampled) }];
+        let runs = vec![Loan { run: bobs[0], for_windows_of: Some(sampled), awaited_by: None }];
         mirror.lent.by_worker.insert(WorkerId(0), Loans { claim: 7, runs });
         assert_eq!(victims(&mut mirror, "ann", &bobs[1..]), []);
         // A worker that offers the run again has taken it up again.

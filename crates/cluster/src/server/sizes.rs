@@ -92,7 +92,7 @@ impl Mirror {
     /// A worker that is too small gets a run only to fail it, once no larger one may return.
     ///
     /// A broken machine is always free, and would use up a sound run's tries in an instant. So a run goes back to
-    /// a machine on which it crashed only when no other that is large enough takes runs.
+    /// a machine on which it crashed, or whose disk failed it, only when no other that is large enough takes runs.
     pub fn is_eligible(&self, run: Hash, worker: &WorkerStatus) -> bool {
         let Some(pending) = self.queue.pending(run).filter(|it| !it.is_resting()) else {
             return false;
@@ -100,10 +100,7 @@ impl Mirror {
         if self.is_too_small(run, worker.memory_bytes) {
             return self.is_too_small(run, self.largest_worker());
         }
-        let is_suspect = |it: &WorkerStatus| {
-            let mut crashes = pending.crashed_on.iter().filter_map(|id| self.workers.get(id));
-            crashes.any(|crash| crash.machine == it.machine)
-        };
+        let is_suspect = |it: &WorkerStatus| pending.failed_on.contains(&it.machine);
         let can_take =
             |it: &&WorkerStatus| it.trouble.is_none() && !self.is_too_small(run, it.memory_bytes);
         !is_suspect(worker) || self.workers.values().filter(can_take).all(is_suspect)
@@ -191,7 +188,7 @@ mod tests {
 
     #[test]
     fn a_run_that_crashed_on_the_only_worker_that_it_fits_waits_for_that_one() {
-        let run = PendingRun { crashed_on: vec![LARGE], ..too_large() };
+        let run = PendingRun { failed_on: vec![LARGE.0.to_string()], ..too_large() };
         let mirror = with_workers(&[SMALL, LARGE], run);
         let is_eligible = |id| mirror.is_eligible(RUN, &mirror.workers[&id]);
         assert_eq!([SMALL, LARGE].map(is_eligible), [false, true]);

@@ -12,7 +12,9 @@ scratch=$(mktemp -d) || exit
   --threads "${SLURM_CPUS_PER_TASK:-1}" --scratch "$scratch" &
 worker=$!
 
-trap 'kill $worker' USR1 TERM
+# Slurm sends TERM to the worker too, and a second TERM would end that without its checkpoints. After USR1 it
+# ends in time for the task to be requeued.
+trap 'kill -USR1 $worker' USR1 TERM
 # A signal cuts a wait short, and the worker needs a moment to hand its runs back.
 while wait $worker; status=$?; kill -0 $worker 2>/dev/null; do :; done
 rm -rf "$scratch"

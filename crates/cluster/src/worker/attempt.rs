@@ -1,174 +1,231 @@
-//! One attempt, from the worker's side: get the inputs, watch the process, commit the result.
+//! Carries out what the worker's state decides for one attempt: get the inputs, start and watch processes, tell the servers.
 
 use std::fs;
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::time::Duration;
 
-use fabric_engine::CheckpointFolder;
+use fabric_engine::{CheckpointFolder, CheckpointStore};
+use rustix::process::Signal;
 use tempfile::TempDir;
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use super::Worker;
-use super::cores::Cores;
-use super::pace::Gauge;
-use super::supervision::AttemptState;
-use super::task::{AttemptFailure, BUNDLE, TASK, Task};
+use super::meter::Meter;
+use super::processes::{TaskKind, TaskProcess};
+use super::state::{Action, Event, Exit, Start};
+use super::task::{AttemptFailure, BUNDLE, Instruction, Report, TASK, Task};
 use crate::api::{Assignment, Blob, Commit, Deliver, Inherit, Interrupt, MAX_INLINE_BYTES, Role};
 use crate::client::upload_again;
 use crate::error::{At, Error, Kind, Result};
 use crate::{AttemptId, Cause, RunResult};
 
+const MEASURE_EVERY: Duration = Duration::from_millis(50);
 /// A run whose input cannot be had is held this long, without a core, since it would be handed out again at once.
 const WAIT_FOR_INPUT: Duration = Duration::from_secs(1);
 
+type Actions = UnboundedReceiver<Action>;
+
 impl Worker {
-    pub(super) async fn make_attempt(
-        &self,
-        assignment: Assignment,
-        cores: Cores,
-        state: &AttemptState,
-    ) {
+    pub(super) async fn make_attempt(&self, assignment: Assignment, mut actions: Actions) {
         let attempt = assignment.attempt;
-        if matches!(assignment.role, Role::Helper(_))
-            && self.get_inputs(&assignment.job).await.is_err()
-        {
-            return;
-        }
-        if let Role::Follower(_) | Role::Helper(_) = assignment.role {
-            // The attempt is the leader's, and so is saying how it ended.
-            let cause = self.run_task(assignment, cores, state).await.err().map(|it| it.0);
-            let partial_gang = state.partial_gang.get().copied();
-            self.memory().refuse(state.sweep, partial_gang, cause == Some(Cause::OutOfMemory));
-            if !state.is_helper && matches!(cause, Some(Cause::OutOfMemory | Cause::Crowded)) {
-                self.give_partition_back(attempt).await;
-            } else if cause == Some(Cause::OutOfMemory) {
-                tracing::warn!(
-                    "run {}: this worker has too little memory to help",
-                    attempt.run.short()
-                );
+        let mut next = tokio::select! {
+            biased;
+            action = actions.recv() => action,
+            prepared = self.prepare(&assignment) => {
+                self.handle(attempt, prepared.map_or_else(Event::Failed, |()| Event::Prepared));
+                actions.recv().await
             }
-            return;
-        }
-        match self.run_and_commit(assignment, cores, state).await {
-            Ok(()) => self.crashes_in_a_row.store(0, Relaxed),
-            Err(AttemptFailure(cause, reason)) => {
-                state.is_running.store(false, Relaxed);
-                tracing::warn!("run {}: {reason}", attempt.run.short());
-                let may_be_at_fault = matches!(cause, Cause::Crashed | Cause::WorkerFault);
-                self.crashes_in_a_row.fetch_add(may_be_at_fault.into(), Relaxed);
-                if cause == Cause::MissingInput {
-                    tokio::time::sleep(WAIT_FOR_INPUT).await;
+        };
+        let mut dir = None::<Arc<TempDir>>;
+        while let Some(action) = next {
+            let failure = match action {
+                Action::Start(start) => {
+                    match self.supervise(&assignment, start, &mut dir, &mut actions).await {
+                        Ok(action) => {
+                            next = action;
+                            continue;
+                        }
+                        Err(error) => Some(error),
+                    }
                 }
-                let partial_gang = state.partial_gang.get().copied();
-                _ = self.client.call(&Interrupt { attempt, cause, reason, partial_gang }).await;
+                Action::Commit(result) => {
+                    let dir = dir.as_ref().expect("a process has made the result");
+                    match self.commit(attempt, *result, &dir.path().join(BUNDLE)).await {
+                        Err(error) if error.kind != Kind::Gone => Some(error),
+                        _ => return self.handle(attempt, Event::Committed),
+                    }
+                }
+                Action::Interrupt(failure) => {
+                    drop(dir);
+                    return self.interrupt(attempt, failure).await;
+                }
+                Action::Forget(Cause::OutOfMemory) => {
+                    let run = attempt.run.short();
+                    return tracing::warn!("run {run}: this worker has too little memory to help");
+                }
+                Action::Forget(_) => return,
+                Action::Tell(_) => None,
+            };
+            if let Some(error) = failure {
+                self.handle(attempt, Event::Failed(error.into()));
             }
+            next = actions.recv().await;
         }
     }
 
-    async fn run_and_commit(
-        &self,
-        mut assignment: Assignment,
-        cores: Cores,
-        state: &AttemptState,
-    ) -> Result<(), AttemptFailure> {
-        let attempt = assignment.attempt;
+    async fn prepare(&self, assignment: &Assignment) -> Result<(), AttemptFailure> {
+        let Assignment { attempt, ref job, ref role, .. } = *assignment;
+        // A follower gets all that it needs from its leader.
+        if matches!(role, Role::Follower(_)) {
+            return Ok(());
+        }
         // The disk may have filled while the worker waited for this run.
         self.check_disk().map_err(|error| AttemptFailure(Cause::Released, error.message))?;
-        let prepare = async {
-            self.get_inputs(&assignment.job).await?;
-            if matches!(assignment.role, Role::Heir) {
-                while !self.client.call(&Inherit { attempt }).await? {}
-                assignment.role = Role::Successor;
-                *state.gauge() = Gauge::new(assignment.work_done);
-                state.is_waiting.store(false, Relaxed);
-            }
-            Ok::<_, AttemptFailure>(())
-        };
-        tokio::select! {
-            prepared = prepare => prepared?,
-            left = state.told_to_leave() => return Err(left),
-        }
-        let (result, dir) = self.run_task(assignment, cores, state).await?;
-        match self.commit(attempt, result, &dir.path().join(BUNDLE)).await {
-            Err(error) if error.kind == Kind::Gone => Ok(()),
-            committed => Ok(committed?),
-        }
+        self.get_inputs(job).await?;
+        while matches!(role, Role::Heir) && !self.client.call(&Inherit { attempt }).await? {}
+        Ok(())
     }
 
-    /// Says that this follower could not hold its partition, which its leader takes for a lost worker.
-    async fn give_partition_back(&self, attempt: AttemptId) {
-        let reason = format!("{} had too little memory for its partition", self.status.name);
-        tracing::warn!("run {}: {reason}", attempt.run.short());
-        // The leader's report may end this task first.
-        let (client, cause) = (self.client.clone(), Cause::Crowded);
-        let interrupt = Interrupt { attempt, cause, reason, partial_gang: None };
-        let report = async move { client.call(&interrupt).await };
-        _ = tokio::spawn(report).await;
-    }
-
-    /// A sampled run does a window on each core. So one that outgrows the worker's memory goes on from
-    /// its checkpoint with half as many and a frugal allocator, and is too large only if that fails on one core.
-    async fn run_task(
+    /// Has another process do the task, in a folder that takes the place of the last process's `dir`. Returns the
+    /// action that ends that process.
+    async fn supervise(
         &self,
-        Assignment { attempt, job, role, is_interactive, .. }: Assignment,
-        mut cores: Cores,
-        state: &AttemptState,
-    ) -> Result<(RunResult, Arc<TempDir>), AttemptFailure> {
-        let (worker, inputs) = (self.status.name.clone(), self.inputs_dir());
-        let (cluster, threads) = (self.cluster.borrow().clone(), cores.count().max(1));
-        let max_threads =
-            if is_interactive || state.is_helper { self.status.threads } else { threads };
-        let too_few = self.memory().too_few_for(state.sweep);
-        let mut task = Task {
-            cluster,
-            attempt,
-            role,
-            worker,
-            job,
-            inputs,
+        assignment: &Assignment,
+        start: Start,
+        dir: &mut Option<Arc<TempDir>>,
+        actions: &mut Actions,
+    ) -> Result<Option<Action>> {
+        let (id, mut cluster) = (assignment.attempt, self.cluster.subscribe());
+        let dir = dir.insert(self.write_task(assignment, start, dir.as_deref())?);
+        let kind = TaskKind {
+            sweep: assignment.sweep,
+            threads: start.threads,
+            servers: self.changes_of_servers.load(Relaxed),
+            is_frugal: start.lacked_memory,
+        };
+        let idle = self.idle_processes().take(kind);
+        let mut process = TaskProcess::with_task(dir, kind, idle).await.map_err(|error| {
+            let has_gone = fabric_engine::program::script().is_some_and(|it| !it.exists());
+            if has_gone { self.note_other_program() } else { error }
+        })?;
+        let mut meter = Meter::of(process.pid);
+        let mut ticks = interval_at(Instant::now() + MEASURE_EVERY, MEASURE_EVERY);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let line = tokio::select! {
+                biased;
+                action = actions.recv() => {
+                    let Some(Action::Tell(instruction)) = action else { return Ok(action) };
+                    _ = process.tell(&instruction).await;
+                    continue;
+                }
+                _ = cluster.changed() => {
+                    let cluster = cluster.borrow().clone();
+                    _ = process.tell(&Instruction::Servers(cluster)).await;
+                    continue;
+                }
+                _ = ticks.tick() => {
+                    if let Some(event) = meter.read() {
+                        self.handle(id, event);
+                    }
+                    continue;
+                }
+                line = process.reports.next_line() => line.ok().flatten(),
+            };
+            let report = line.as_ref().and_then(|line| serde_json::from_str(line).ok());
+            if line.is_some() && !process.is_of_this_build(report.as_ref()) {
+                return Err(self.note_other_program());
+            }
+            match report {
+                Some(Report::Note(note)) => tracing::info!("{note}"),
+                Some(done @ Report::Done { is_staying: true, .. }) => {
+                    self.idle_processes().add(kind, process);
+                    self.handle(id, Event::Reported(done));
+                    break;
+                }
+                Some(report) => {
+                    if matches!(report, Report::StoppedUnsaved) {
+                        self.server_is_full.notify_one();
+                    }
+                    self.handle(id, Event::Reported(report));
+                }
+                None => {
+                    let is_foreign = !process.is_of_this_build(None);
+                    drop(process.reports);
+                    let ended = process.child.wait().await.at(dir.path())?;
+                    if is_foreign && ended.code().is_some() {
+                        return Err(self.note_other_program());
+                    }
+                    let how = match ended.signal() == Some(Signal::KILL.as_raw()) {
+                        true => Exit::Killed { is_by_kernel: meter.has_kernel_killed() },
+                        false => Exit::Otherwise,
+                    };
+                    let said = fs::read_to_string(&process.log).unwrap_or_default();
+                    let message = format!("its process ended with {ended} {}", said.trim());
+                    self.handle(id, Event::Exited { how, message: message.trim().to_owned() });
+                    break;
+                }
+            }
+        }
+        Ok(actions.recv().await)
+    }
+
+    /// Returns a new folder that has the task, and the checkpoints of the `last` folder.
+    fn write_task(
+        &self,
+        Assignment { attempt, job, role, sweep, .. }: &Assignment,
+        Start { threads, max_threads, is_repeat, lacked_memory }: Start,
+        last: Option<&TempDir>,
+    ) -> Result<Arc<TempDir>> {
+        let dir = tempfile::tempdir_in(&self.scratch).at(&self.scratch)?;
+        if let Some(last) = last.map(|it| CheckpointFolder::of(it.path())) {
+            let run = attempt.run.short();
+            match lacked_memory {
+                true => tracing::info!(
+                    "run {run} lacks memory, and goes on with {threads} of its cores"
+                ),
+                false => tracing::warn!("run {run} stays, and goes on from its last checkpoint"),
+            }
+            if !last.published().is_empty() {
+                last.move_to(dir.path()).at(dir.path())?;
+            }
+        }
+        let is_successor = is_repeat || matches!(role, Role::Heir);
+        let task = Task {
+            cluster: self.cluster.borrow().clone(),
+            attempt: *attempt,
+            role: if is_successor { Role::Successor } else { role.clone() },
+            worker: self.status.name.clone(),
+            job: job.clone(),
+            inputs: self.inputs_dir(),
             threads,
             max_threads,
-            lacked_memory: false,
-            too_few,
+            lacked_memory,
+            too_few: self.state().too_few_for(*sweep),
         };
-        let mut unsaved = None::<Arc<TempDir>>;
-        loop {
-            let dir = Arc::new(tempfile::tempdir_in(&self.scratch).at(&self.scratch)?);
-            if let Some(last) = unsaved.take() {
-                CheckpointFolder::of(last.path()).move_to(dir.path()).at(dir.path())?;
-            }
-            let json = serde_json::to_vec(&task).expect("a task is plain data");
-            let private = fs::File::options().write(true).create_new(true).mode(0o600).clone();
-            let file = private.open(dir.path().join(TASK));
-            file.and_then(|mut it| it.write_all(&json)).at(dir.path())?;
-            let Some(result) = self.supervise(&dir, &mut cores, state).await.transpose() else {
-                tracing::warn!(
-                    "run {} stays, since no server takes its checkpoint",
-                    attempt.run.short()
-                );
-                (unsaved, task.threads) = (Some(dir), cores.count().max(1));
-                continue;
-            };
-            let fewer = cores.count().clamp(task.threads, task.max_threads.max(task.threads)) / 2;
-            let is_too_large = matches!(result, Err(AttemptFailure(Cause::OutOfMemory, _)));
-            let can_shrink = fewer > 0 || !state.is_narrowed.load(Relaxed);
-            if !(is_too_large && state.is_sampled.load(Relaxed) && can_shrink) {
-                state.is_running.store(false, Relaxed);
-                return Ok((result?, dir));
-            }
-            let fewer = fewer.max(1);
-            tracing::info!(
-                "run {} lacks memory, and goes on with {fewer} of its cores",
-                attempt.run.short()
-            );
-            state.narrow(&mut cores, fewer);
-            (task.threads, task.max_threads, task.role) = (fewer, fewer, Role::Successor);
-            task.lacked_memory = true;
-            task.cluster = self.cluster.borrow().clone();
+        let json = serde_json::to_vec(&task).expect("a task is plain data");
+        let private = fs::File::options().write(true).create_new(true).mode(0o600).clone();
+        let file = private.open(dir.path().join(TASK));
+        file.and_then(|mut it| it.write_all(&json)).at(dir.path())?;
+        Ok(dir.into())
+    }
+
+    async fn interrupt(&self, attempt: AttemptId, AttemptFailure(cause, reason): AttemptFailure) {
+        tracing::warn!("run {}: {reason}", attempt.run.short());
+        if cause == Cause::MissingInput {
+            tokio::time::sleep(WAIT_FOR_INPUT).await;
         }
+        let partial_gang = self.state().get(attempt).and_then(|it| it.partial_gang);
+        let (client, call) =
+            (self.client.clone(), Interrupt { attempt, cause, reason, partial_gang });
+        // A follower's report counts even if its leader's ends this task first.
+        _ = tokio::spawn(async move { client.call(&call).await }).await;
     }
 
     async fn commit(&self, attempt: AttemptId, result: RunResult, bundle: &Path) -> Result<()> {
@@ -179,12 +236,17 @@ impl Worker {
         let (commit, figures, tries) = (&deliver.commit, figures.as_deref(), &AtomicU8::new(0));
         self.client
             .on_any_server(|server_client| async move {
-                let committed = if is_small {
-                    server_client.call(deliver).await
-                } else {
+                let committed = async {
+                    if is_small {
+                        return server_client.call(deliver).await;
+                    }
                     server_client.upload_result(&commit.result, bundle, figures).await?;
                     server_client.call(commit).await
                 };
+                let committed = committed.await;
+                if committed.as_ref().is_err_and(|error| error.kind == Kind::DiskFull) {
+                    self.server_is_full.notify_one();
+                }
                 // If a file is still missing after a few uploads, it is an input that is lost.
                 let may_retry = |error: &Error| {
                     error.kind == Kind::MissingFile && tries.fetch_add(1, Relaxed) < 5

@@ -17,11 +17,11 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use tokio::sync::watch;
 
 use super::checkpoints::ServerCheckpoints;
-use super::task::{BUNDLE, Instruction, Report, TASK, Task};
+use super::task::{BUNDLE, Instruction, Report, TASK, Task, identity};
 use crate::api::{Invitation, JobSpec, Role, SharedScenario};
-use crate::error::{At, Kind, Result};
-use crate::gang::windows::{Helper, StopBetweenWindows, Totals, WindowLeader};
-use crate::gang::{Gang, room_for};
+use crate::error::{At, Error, Kind, Result};
+use crate::gang::windows::{Helper, Totals, WindowLeader};
+use crate::gang::{Gang, Stop, room_for};
 use crate::process::local;
 use crate::{Cause, ClusterFile, Hash, RunResult, bundle};
 
@@ -40,12 +40,19 @@ struct Updates {
     for_run: SpareCores,
     for_windows: SpareCores,
     should_stop: Arc<AtomicBool>,
-    should_finish_windows: Arc<AtomicBool>,
+    should_end_turn: Arc<AtomicBool>,
+}
+
+impl Updates {
+    fn stop(&self) -> Stop {
+        Stop { after_turn: self.should_end_turn.clone(), at_once: self.should_stop.clone() }
+    }
 }
 
 /// Does the run that a worker has prepared in `dir`, and any that follow it. `start_pool` starts rayon's
 /// global pool with at most so many threads, and says whether it could.
 pub fn run_attempt(dir: &Path, start_pool: impl FnOnce(usize) -> bool) -> Result<()> {
+    report(&Report::Began(identity()));
     crate::process::set_process_name();
     // If memory runs out, it is the run that should go, and not its worker or etcd.
     _ = fs::write("/proc/self/oom_score_adj", "1000");
@@ -60,8 +67,8 @@ pub fn run_attempt(dir: &Path, start_pool: impl FnOnce(usize) -> bool) -> Result
     for signal in [SIGTERM, SIGINT] {
         signal_hook::flag::register(signal, Arc::clone(&should_stop)).map_err(local)?;
     }
-    let should_finish_windows = Arc::default();
-    let updates = Updates { cluster, for_run, for_windows, should_stop, should_finish_windows };
+    let should_end_turn = Arc::default();
+    let updates = Updates { cluster, for_run, for_windows, should_stop, should_end_turn };
     let given = updates.clone();
     let watcher = thread::Builder::new().spawn(move || follow_instructions(&sender, &given));
     if watcher.is_err() || !start_pool(task.max_threads) {
@@ -70,12 +77,14 @@ pub fn run_attempt(dir: &Path, start_pool: impl FnOnce(usize) -> bool) -> Result
     }
     loop {
         let began = Instant::now();
-        let Some(outcome) = task.play_role(&dir, &updates)? else { return Ok(()) };
+        let Some(mut outcome) = task.play_role(&dir, &updates)? else { return Ok(()) };
+        if let Report::Done { is_staying, .. } = &mut outcome {
+            *is_staying = began.elapsed() < SHORT_RUN;
+        }
         report(&outcome);
-        if !matches!(outcome, Report::Done(_)) || began.elapsed() >= SHORT_RUN {
+        if !matches!(outcome, Report::Done { is_staying: true, .. }) {
             return Ok(());
         }
-        report(&Report::Ready);
         let Ok(name) = further_folders.recv() else { return Ok(()) };
         dir.set_file_name(name);
         task = Task::read(&dir)?;
@@ -90,10 +99,10 @@ fn follow_instructions(folders: &Sender<String>, updates: &Updates) {
             Ok(Instruction::Cores(count)) => pools.iter().for_each(|pool| pool.give(count)),
             Ok(Instruction::Servers(cluster)) => _ = updates.cluster.send_replace(cluster),
             Ok(Instruction::HandOn) => updates.should_stop.store(true, Relaxed),
-            Ok(Instruction::FinishWindows) => updates.should_finish_windows.store(true, Relaxed),
+            Ok(Instruction::EndTurn(is_so)) => updates.should_end_turn.store(is_so, Relaxed),
             Ok(Instruction::Next(name)) => {
                 updates.should_stop.store(false, Relaxed);
-                updates.should_finish_windows.store(false, Relaxed);
+                updates.should_end_turn.store(false, Relaxed);
                 pools.iter().for_each(|pool| _ = pool.take(usize::MAX));
                 _ = folders.send(name);
             }
@@ -151,8 +160,8 @@ impl Task {
             }
         };
         if let Role::Follower(invitation) = &self.role {
-            let mesh =
-                gang.join(invitation, self.too_few).inspect(report_if_partial).map_err(local)?;
+            let mesh = gang.join(invitation, self.too_few, updates.stop());
+            let mesh = mesh.inspect(report_if_partial).map_err(local)?;
             report(&Report::MostlyWaiting);
             return serve_as_follower(&mesh).map(|()| None).map_err(local);
         }
@@ -160,9 +169,18 @@ impl Task {
             return self.help(&gang, invitation, updates).map(|()| None);
         }
         // This comes first, because the cluster hands out no run while a leader gathers its followers.
-        let mesh = match (followers > 0).then(|| gang.lead(followers, &self.role)).transpose() {
+        let lead = || {
+            gang.lead(followers, &self.role, |at_once| report(&Report::FollowerLeaves { at_once }))
+        };
+        let mesh = match (followers > 0).then(lead).transpose() {
             Ok(mesh) => mesh.inspect(report_if_partial),
-            Err(error) => return Ok(Some(Report::Failed(Cause::Lost, error.to_string()))),
+            Err(error) => {
+                // The servers may be away, or another run may have the rendezvous.
+                let of_servers = error.get_ref().and_then(|it| it.downcast_ref::<Error>());
+                let is_put_off = of_servers.is_some_and(|it| it.kind == Kind::Unavailable);
+                let cause = if is_put_off { Cause::Released } else { Cause::Lost };
+                return Ok(Some(Report::Failed(cause, error.to_string())));
+            }
         };
         let outcome = self.execute(mesh, dir, updates);
         Ok(Some(outcome.unwrap_or_else(|error| Report::Failed(Cause::WorkerFault, error.message))))
@@ -200,7 +218,8 @@ impl Task {
         let analysis = schemes.and_then(|schemes| encoded_analysis(&run, schemes));
         let (shared, analysis) = (self.job.shared.as_ref(), analysis.as_deref());
         let bundle = bundle::pack(&run, is_left_out, shared, analysis, &dir.join(BUNDLE))?;
-        Ok(Report::Done(RunResult { is_metrics_only, ..RunResult::new(bundle, measured) }.into()))
+        let result = RunResult { is_metrics_only, ..RunResult::new(bundle, measured) }.into();
+        Ok(Report::Done { result, is_staying: false })
     }
 
     /// Does another worker's windows on each of its cores, and gives each back when none is left for it.
@@ -209,7 +228,7 @@ impl Task {
         let build = || Ok::<_, fabric_study::Error>(job.load()?.build(&job.label, job.seed)?);
         let build = &|| build().map_err(|error| io::Error::other(error.to_string()));
         let free = &|cores| report(&Report::Freed(cores));
-        let (new_cores, should_leave) = (&updates.for_windows, &*updates.should_finish_windows);
+        let (new_cores, should_leave) = (&updates.for_windows, &*updates.should_end_turn);
         Helper { gang, invitation, new_cores, should_leave, free, build }.help().map_err(local)
     }
 
@@ -251,13 +270,15 @@ impl Task {
         });
         let share = updates.for_run.share(threads, useful.clamp(threads, self.max_threads));
         let placement = mesh.map_or(Placement::Shared(share), Placement::Machines);
-        let on_begin = &|| report(&Report::CanGrow);
-        let stop = StopBetweenWindows {
-            is_asked: updates.should_finish_windows.clone(),
-            should_stop: updates.should_stop.clone(),
-        };
-        let mut windows =
-            WindowLeader::new(cluster, self.attempt, &updates.for_windows, stop, on_begin);
+        let on_change =
+            &|has_any| report(&if has_any { Report::WindowsBegin } else { Report::WindowsEnd });
+        let mut windows = WindowLeader::new(
+            cluster,
+            self.attempt,
+            &updates.for_windows,
+            updates.stop(),
+            on_change,
+        );
         windows.lacked_memory = self.lacked_memory;
         let mut run = prepared.with_windows_on(&windows).run_followed(
             &dir.join("run"),

@@ -34,13 +34,13 @@ impl Worker {
     /// Gives up what was kept for further runs.
     pub(super) fn clear_unused(&self) {
         self.idle_processes().end_all();
-        if self.attempts().is_empty() {
+        if self.tasks().is_empty() {
             _ = fs::remove_dir_all(self.inputs_dir());
         }
     }
 
     fn limit_unused_inputs(&self) {
-        let used = BTreeSet::from_iter(self.attempts().values().flat_map(|it| it.inputs.clone()));
+        let used = BTreeSet::from_iter(self.tasks().values().flat_map(|it| it.inputs.clone()));
         let entries = fs::read_dir(self.inputs_dir()).into_iter().flatten().flatten();
         let unused = Vec::from_iter(entries.filter(|entry| {
             entry.file_name().to_string_lossy().parse::<Hash>().is_ok_and(|it| !used.contains(&it))

@@ -1,20 +1,19 @@
 //! A worker: takes a lease, pulls runs while it has cores and memory free, and keeps nothing that matters.
 //!
 //! It has one thread. Each run under way has a process of its own, so a run that crashes is seen to.
+//! All its decisions are made in `state`, which does no I/O. The other modules carry them out.
 
 mod attempt;
 mod checkpoints;
 mod child;
-mod cores;
 mod handing_on;
 mod inputs;
-mod memory;
-mod pace;
+mod meter;
 mod processes;
 mod pulling;
 mod speed;
-mod supervision;
-mod task;
+pub(crate) mod state;
+pub(crate) mod task;
 mod uploader;
 
 use std::collections::BTreeMap;
@@ -22,23 +21,22 @@ use std::fs::{DirBuilder, Permissions};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
 pub use child::run_attempt;
-use cores::FreeCores;
 use fabric_study::BUILD;
-use memory::Memory;
 use processes::IdleProcesses;
 use speed::Speed;
-use supervision::AttemptState;
-use tokio::sync::{Notify, Semaphore, watch};
+use state::{Action, Event, WorkerState};
+use tokio::sync::mpsc::UnboundedSender;
+use tokio::sync::{Notify, watch};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use crate::api::{Heartbeat, Join, Leave, WorkerPace, WorkerStatus};
-use crate::error::{At, Kind, Result};
-use crate::process::{local, set_process_name, shutdown_signal, single_threaded_runtime};
+use crate::api::{Heartbeat, Join, WorkerPace, WorkerStatus};
+use crate::error::{At, Error, Kind, Result};
+use crate::process::{local, set_process_name, single_threaded_runtime};
 use crate::{AttemptId, Client, ClusterFile, Hash, WorkerId, machine};
 
 const HEARTBEAT_EVERY: Duration = Duration::from_secs(2);
@@ -46,7 +44,6 @@ const ASK_FOR_SERVERS_EVERY: Duration = Duration::from_secs(15);
 /// While the servers are silent, only the calls for the lease keep trying. The others wait up to this long
 /// for one of those to be answered.
 const MAX_BACKOFF: Duration = Duration::from_secs(60);
-const TIME_TO_LEAVE: Duration = Duration::from_secs(2);
 /// Enough to begin a run. What one will need in all is not known.
 const MIN_ROOM_BYTES: u64 = 16 << 20;
 const CHECK_DISK_EVERY: Duration = Duration::from_millis(500);
@@ -75,11 +72,13 @@ struct Worker {
     /// The clone of `client` that takes the lease and keeps it.
     lease_client: Client,
     cluster: watch::Sender<ClusterFile>,
-    /// The version of the list of servers in `cluster`.
-    members_version: AtomicU32,
+    /// How often `cluster` has changed.
+    changes_of_servers: AtomicU32,
+    server_is_full: Notify,
     status: WorkerStatus,
     scratch: PathBuf,
-    cores: FreeCores,
+    state: Mutex<WorkerState>,
+    core_is_free: Notify,
     speed: Mutex<Speed>,
     /// What the heartbeats say of that speed, and of the runs.
     told_pace: Mutex<WorkerPace>,
@@ -87,28 +86,28 @@ struct Worker {
     /// When a server last answered about the lease.
     last_heard: Mutex<Instant>,
     is_stopping: watch::Sender<bool>,
-    /// Results wait for the cluster without a core, but not without limit.
-    attempt_slots: Arc<Semaphore>,
-    attempts: Mutex<BTreeMap<AttemptId, RunningAttempt>>,
+    /// Why it cannot go on, if it has stopped of its own accord.
+    refusal: OnceLock<Error>,
+    /// One for each attempt of `state`.
+    tasks: Mutex<BTreeMap<AttemptId, AttemptTask>>,
     attempt_begun: Notify,
     idle_processes: Mutex<IdleProcesses>,
-    memory: Mutex<Memory>,
     claims: Mutex<pulling::Claims>,
-    crashes_in_a_row: AtomicU32,
 }
 
-struct RunningAttempt {
-    task: AbortHandle,
-    state: Arc<AttemptState>,
+/// The task that carries out an attempt's actions.
+struct AttemptTask {
+    handle: AbortHandle,
+    actions: UnboundedSender<Action>,
     inputs: Vec<Hash>,
 }
 
-/// Works until SIGTERM or SIGINT, or until the cluster refuses it. It outwaits any other trouble.
+/// Works until SIGTERM, SIGINT or SIGUSR1, or until the cluster refuses it. It outwaits any other trouble.
 /// After the signal it hands its runs on, unless a second one comes.
 pub fn work(options: Options) -> Result<()> {
     set_process_name();
     let Options { cluster, name, machine, threads, memory_bytes, scratch } = options;
-    let memory = Memory::new(memory_bytes).map_err(local)?;
+    let memory_bytes = meter::memory_limit(memory_bytes).map_err(local)?;
     std::fs::create_dir_all(&scratch).at(&scratch)?;
     let mut private = tempfile::Builder::new();
     private.prefix(SCRATCH_PREFIX).permissions(Permissions::from_mode(SCRATCH_MODE));
@@ -120,31 +119,31 @@ pub fn work(options: Options) -> Result<()> {
         client: lease_client.with_max_backoff(MAX_BACKOFF),
         lease_client,
         cluster: watch::Sender::new(cluster),
-        members_version: AtomicU32::new(0),
+        changes_of_servers: AtomicU32::new(0),
+        server_is_full: Notify::new(),
         status: WorkerStatus {
             name: name.unwrap_or_else(|| format!("{}-{pid}", machine::host_name())),
             machine: machine.or_else(machine::identity).unwrap_or_else(machine::host_name),
             pid,
             threads,
             // A run whose estimate is over the second limit is refused.
-            memory_bytes: memory.limit.min(fabric_engine::MemoryNeeds::available()),
+            memory_bytes: memory_bytes.min(fabric_engine::MemoryNeeds::available()),
             pace: pace.clone(),
             ..WorkerStatus::default()
         },
         scratch: scratch.path().to_owned(),
-        cores: FreeCores::new(threads),
+        state: Mutex::new(WorkerState::new(threads, memory_bytes, pace.speed)),
+        core_is_free: Notify::new(),
         speed: Mutex::new(speed),
         told_pace: Mutex::new(pace),
         pace_told: Notify::new(),
         last_heard: Mutex::new(Instant::now()),
         is_stopping: watch::Sender::new(false),
-        attempt_slots: Arc::new(Semaphore::new(2 * threads)),
-        attempts: Mutex::default(),
+        refusal: OnceLock::new(),
+        tasks: Mutex::default(),
         attempt_begun: Notify::new(),
         idle_processes: Mutex::default(),
-        memory: Mutex::new(memory),
         claims: Mutex::default(),
-        crashes_in_a_row: AtomicU32::new(0),
     });
     single_threaded_runtime()?.block_on(async {
         let mut lease = None;
@@ -153,12 +152,10 @@ pub fn work(options: Options) -> Result<()> {
             () = worker.follow_servers() => {}
             stopped = worker.stop_when_told() => stopped?,
         }
-        worker.drop_attempts(|_| true);
         if let Some(id) = lease {
-            let client = worker.client.with_retry_timeout(Duration::ZERO);
-            _ = timeout(TIME_TO_LEAVE, client.call(&Leave { worker: id })).await;
+            worker.leave(id).await;
         }
-        Ok(())
+        worker.refusal.get().cloned().map_or(Ok(()), Err)
     })
 }
 
@@ -172,13 +169,30 @@ pub(crate) fn remove_scratch_folders(dir: &Path) {
 }
 
 impl Worker {
-    async fn stop_when_told(&self) -> Result<()> {
-        shutdown_signal().await?;
-        self.is_stopping.send_replace(true);
-        tokio::select! {
-            () = self.hand_all_on() => Ok(()),
-            again = shutdown_signal() => again,
+    /// Changes the worker's state, and has all that follows from that carried out.
+    fn change<T>(&self, change: impl FnOnce(&mut WorkerState) -> T) -> T {
+        let (mut state, mut tasks) = (self.state(), self.tasks());
+        let changed = change(&mut state);
+        tasks
+            .extract_if(.., |&id, _| state.get(id).is_none())
+            .for_each(|(_, it)| it.handle.abort());
+        for (id, action) in state.take_actions() {
+            if let Some(task) = tasks.get(&id) {
+                _ = task.actions.send(action);
+            }
         }
+        if state.has_free_core() {
+            self.core_is_free.notify_one();
+        }
+        changed
+    }
+
+    fn handle(&self, id: AttemptId, event: Event) {
+        self.change(|state| state.handle(id, event));
+    }
+
+    fn drop_attempts(&self, is_over: impl Fn(&AttemptId) -> bool) {
+        self.change(|state| state.forget(is_over));
     }
 
     async fn serve(self: &Arc<Self>, lease: &mut Option<WorkerId>) -> Result<()> {
@@ -205,21 +219,33 @@ impl Worker {
         }
     }
 
-    /// Spreads the workers over the servers that are added, and keeps them from being left with none.
+    /// Spreads the workers over the servers that are added, and keeps them from being left with none. If its file
+    /// names only some of the servers, the worker keeps to those until one of them is full.
     async fn follow_servers(&self) {
+        let (mut version, mut needs_all) = (0, false);
         loop {
-            let version = self.members_version.load(Relaxed);
-            let members = self.client.members().await;
             if let Some(members) =
-                members.ok().filter(|it| it.version > version && !it.servers.is_empty())
+                self.client.members().await.ok().filter(|it| !it.servers.is_empty())
             {
-                let cluster = self.cluster.borrow().with(&members);
-                if self.client.move_to(&cluster).is_ok() {
+                let (known, all) =
+                    (self.cluster.borrow().clone(), self.cluster.borrow().with(&members));
+                let mut more = all.servers.clone();
+                more.retain(|it| {
+                    needs_all && members.version == version && !known.servers.contains(it)
+                });
+                let changed = match members.version > version {
+                    true => Some(all),
+                    false if more.is_empty() => None,
+                    false => Some(ClusterFile { servers: [known.servers, more].concat(), ..all }),
+                };
+                if let Some(cluster) = changed.filter(|it| self.client.move_to(it).is_ok()) {
                     self.cluster.send_replace(cluster);
-                    self.members_version.store(members.version, Relaxed);
+                    self.changes_of_servers.fetch_add(1, Relaxed);
+                    version = members.version;
                 }
             }
-            sleep(ASK_FOR_SERVERS_EVERY).await;
+            let pause = timeout(ASK_FOR_SERVERS_EVERY, self.server_is_full.notified());
+            needs_all = tokio::join!(pause, sleep(HEARTBEAT_EVERY)).0.is_ok();
         }
     }
 
@@ -228,22 +254,7 @@ impl Worker {
             sleep(HEARTBEAT_EVERY).await;
             self.measure_pace();
             let to_drop = self.lease_client.on_any_server(|server_client| async move {
-                let report =
-                    |(&id, held): (_, &RunningAttempt)| (id, held.state.tenths.load(Relaxed));
-                let attempts = self.attempts().iter().map(report).collect();
-                let next_claim = self.claims().first_unanswered();
-                let trouble = self.check_disk().err().map(|error| error.message);
-                let lenders = self.running().into_iter().filter(|(_, it)| it.loan().is_some());
-                let (lenders, pace) = (lenders.map(|it| it.0).collect(), self.told_pace().clone());
-                let beat = Heartbeat {
-                    worker,
-                    attempts,
-                    so_far: self.so_far(),
-                    next_claim,
-                    lenders,
-                    trouble,
-                    pace,
-                };
+                let beat = self.heartbeat(worker);
                 server_client.call(&beat).await
             });
             let to_drop = to_drop.await?;
@@ -252,15 +263,17 @@ impl Worker {
         }
     }
 
-    /// What the attempts that began first have done so far.
-    fn so_far(&self) -> Vec<(AttemptId, fabric_records::SoFar)> {
-        let attempts = self.attempts();
-        let mut by_age = Vec::from_iter(attempts.iter());
-        by_age.sort_by_key(|(_, held)| held.state.began);
-        let figures = by_age
-            .iter()
-            .filter_map(|(id, held)| Some((**id, held.state.so_far.borrow().clone()?)));
-        crate::api::so_far_that_fits(figures.collect())
+    fn heartbeat(&self, worker: WorkerId) -> Heartbeat {
+        let state = self.state();
+        Heartbeat {
+            worker,
+            attempts: state.progress(),
+            so_far: crate::api::so_far_that_fits(state.so_far()),
+            next_claim: self.claims().first_unanswered(),
+            lenders: state.lending(),
+            trouble: self.check_disk().err().map(|error| error.message),
+            pace: self.told_pace().clone(),
+        }
     }
 
     async fn wait_for_disk(&self) {
@@ -286,22 +299,6 @@ impl Worker {
         tempfile::tempfile_in(dir).map(drop).at(dir)
     }
 
-    fn drop_attempts(&self, is_over: impl Fn(&AttemptId) -> bool) {
-        self.attempts().extract_if(.., |id, _| is_over(id)).for_each(|(_, held)| held.task.abort());
-    }
-
-    fn drop_attempts_where(&self, is_over: impl Fn(&AttemptState) -> bool) {
-        let mut attempts = self.attempts();
-        attempts.extract_if(.., |_, it| is_over(&it.state)).for_each(|(_, it)| it.task.abort());
-    }
-
-    /// The attempts whose processes have yet to end, with their runs.
-    fn running(&self) -> Vec<(Hash, Arc<AttemptState>)> {
-        let attempts = self.attempts();
-        let running = attempts.iter().filter(|(_, it)| it.state.is_running.load(Relaxed));
-        running.map(|(id, it)| (id.run, it.state.clone())).collect()
-    }
-
     fn speed(&self) -> MutexGuard<'_, Speed> {
         self.speed.lock().expect("nothing panics while it is locked")
     }
@@ -318,15 +315,15 @@ impl Worker {
         self.idle_processes.lock().expect("nothing panics while it is locked")
     }
 
-    fn memory(&self) -> MutexGuard<'_, Memory> {
-        self.memory.lock().expect("nothing panics while it is locked")
+    fn state(&self) -> MutexGuard<'_, WorkerState> {
+        self.state.lock().expect("nothing panics while it is locked")
     }
 
     fn claims(&self) -> MutexGuard<'_, pulling::Claims> {
         self.claims.lock().expect("nothing panics while it is locked")
     }
 
-    fn attempts(&self) -> MutexGuard<'_, BTreeMap<AttemptId, RunningAttempt>> {
-        self.attempts.lock().expect("nothing panics while it is locked")
+    fn tasks(&self) -> MutexGuard<'_, BTreeMap<AttemptId, AttemptTask>> {
+        self.tasks.lock().expect("nothing panics while it is locked")
     }
 }

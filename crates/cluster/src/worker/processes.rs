@@ -12,7 +12,7 @@ use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 
-use super::task::Instruction;
+use super::task::{Instruction, Report, identity};
 use crate::Hash;
 use crate::error::{At, Result};
 use crate::process::own_command;
@@ -28,6 +28,7 @@ pub(super) struct TaskProcess {
     pub reports: Lines<BufReader<ChildStdout>>,
     /// The file of its standard error.
     pub log: PathBuf,
+    is_of_this_build: bool,
     /// The process ends when this closes, even if the worker is killed.
     instructions: ChildStdin,
     /// The folder of its first task, which also holds its log and its temporary files.
@@ -39,7 +40,7 @@ pub(super) struct TaskProcess {
 pub(super) struct TaskKind {
     pub sweep: Hash,
     pub threads: usize,
-    /// The version of the list of servers that it began with. An idle process hears of no later one.
+    /// How often the list of servers had changed when it began. An idle process hears of no later change.
     pub servers: u32,
     /// Whether it gives the system back at once what it frees.
     pub is_frugal: bool,
@@ -68,10 +69,18 @@ impl TaskProcess {
             pid: child.id().expect("it has just begun"),
             reports: BufReader::new(child.stdout.take().expect("it is piped")).lines(),
             instructions: child.stdin.take().expect("it is piped"),
+            is_of_this_build: fabric_engine::program::script().is_none(),
             child,
             log,
             _home: dir.clone(),
         })
+    }
+
+    /// Whether it is known to be of the worker's build, after this `report`. The Python package's command is a script
+    /// that loads whatever release is installed now.
+    pub fn is_of_this_build(&mut self, report: Option<&Report>) -> bool {
+        self.is_of_this_build |= matches!(report, Some(Report::Began(its)) if *its == identity());
+        self.is_of_this_build
     }
 
     pub async fn tell(&mut self, instruction: &Instruction) -> io::Result<()> {

@@ -3,9 +3,10 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use fabric_study::{BUILD, MEASURING};
 use serde::{Deserialize, Serialize};
 
-use crate::api::{JobSpec, Role};
+use crate::api::{JobSpec, PROTOCOL, Role};
 use crate::error::{Error, Kind};
 use crate::{AttemptId, Cause, ClusterFile, RunResult};
 
@@ -37,22 +38,25 @@ pub(super) struct Task {
 
 /// What a worker tells a process that has begun, as one line of JSON.
 #[derive(Serialize, Deserialize)]
-pub(super) enum Instruction {
+pub(crate) enum Instruction {
     /// Do the task in the folder of this name, which is beside the last.
     Next(String),
     /// Use so many more cores.
     Cores(usize),
-    /// Store a checkpoint, and end.
+    /// Store a checkpoint, and end. A follower asks its leader to.
     HandOn,
-    /// Begin no more windows. A helper then gives its cores back as they come free, and a leader hands its run on.
-    FinishWindows,
+    /// Whether its turn is over. A helper then begins no window, and gives its cores back as they come free. A sampled run
+    /// is handed on once none of its windows is under way. A follower tells its leader.
+    EndTurn(bool),
     /// The cluster has these servers now.
     Servers(ClusterFile),
 }
 
 /// One line of JSON.
 #[derive(Serialize, Deserialize)]
-pub(super) enum Report {
+pub(crate) enum Report {
+    /// Its first line, which has its [`identity`].
+    Began(String),
     /// It has use for only so many cores `now`, and could use so many if it were given more.
     Threads {
         now: usize,
@@ -63,12 +67,18 @@ pub(super) enum Report {
     /// Its run is sampled, and so needs less memory on fewer cores. It says so before it has taken much.
     IsSampled,
     /// It leads a sampled run, which can use any cores that come free.
-    CanGrow,
+    WindowsBegin,
+    /// That run needs no more windows. It ends, or goes on with packets.
+    WindowsEnd,
     /// It holds a partition of a split run, which mostly waits for the other workers. If that counted
     /// as a busy core, one split run could stop all other work for as long as it took.
     MostlyWaiting,
     /// Its split run has only so many workers.
     PartialGang(usize),
+    /// One of them keeps asking for the run to be handed on, either `at_once` or when it has had its turn.
+    FollowerLeaves {
+        at_once: bool,
+    },
     SoFar(Box<fabric_records::SoFar>),
     /// The share of the run that is done.
     Share(f64),
@@ -89,14 +99,21 @@ pub(super) enum Report {
     StoppedUnsaved,
     /// Something for the worker's log.
     Note(String),
-    Done(Box<RunResult>),
+    Done {
+        result: Box<RunResult>,
+        /// Whether it waits for another task instead of ending.
+        is_staying: bool,
+    },
     Failed(Cause, String),
-    /// It has a result, and waits for another task instead of ending.
-    Ready,
+}
+
+/// All that a worker and its processes must have in common.
+pub(super) fn identity() -> String {
+    format!("{BUILD} {MEASURING} {PROTOCOL}")
 }
 
 /// Why an attempt has no result.
-pub(super) struct AttemptFailure(pub Cause, pub String);
+pub(crate) struct AttemptFailure(pub Cause, pub String);
 
 impl From<Error> for AttemptFailure {
     fn from(error: Error) -> Self {

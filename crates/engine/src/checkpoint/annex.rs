@@ -1,6 +1,9 @@
-//! The *annex* of a run's checkpoints: one blob in which the caller keeps work that follows the simulation.
+//! The *annex* of a run's checkpoints, in which the caller keeps work that follows the simulation.
 
+use std::collections::HashSet;
 use std::io;
+
+use blake3::Hash;
 
 use super::{BLOB_BYTES, Checkpoint, Checkpoints};
 
@@ -10,22 +13,24 @@ const MARK: &str = "annex";
 impl Checkpoints<'_> {
     /// Publishes `contents` beside the checkpoints, in place of an earlier annex. The next checkpoint removes it.
     pub fn write_annex(&self, contents: &[u8]) -> io::Result<()> {
-        let bytes = postcard::to_stdvec(&(MARK, self.key, contents)).map_err(io::Error::other)?;
-        if bytes.len() > BLOB_BYTES {
-            return Err(io::ErrorKind::FileTooLarge.into());
-        }
+        let pieces = contents.chunks(BLOB_BYTES).map(|piece| self.write(piece));
+        let pieces = pieces.collect::<io::Result<Vec<_>>>()?;
+        let bytes = postcard::to_stdvec(&(MARK, self.key, &pieces)).map_err(io::Error::other)?;
         let (annex, checkpoints) = (self.write(&bytes)?, Vec::from_iter(self.list()));
         let published = Vec::from_iter(checkpoints.iter().map(|it| it.hash).take(1).chain([annex]));
-        let needed = checkpoints.iter().take(1).flat_map(Checkpoint::blobs).chain([annex]);
-        self.store.publish(&published, &Vec::from_iter(needed))
+        let needed = checkpoints.iter().take(1).flat_map(Checkpoint::blobs).chain(pieces);
+        self.store.publish(&published, &Vec::from_iter(needed.chain([annex])))
     }
 
     /// Returns the contents of this run's annex, if it has a valid one.
     pub fn read_annex(&self) -> Option<Vec<u8>> {
         self.store.published().into_iter().find_map(|hash| {
             let bytes = self.read(hash)?;
-            let (mark, key, contents): (&str, &str, &[u8]) = postcard::from_bytes(&bytes).ok()?;
-            ((mark, key) == (MARK, self.key)).then(|| contents.to_vec())
+            let (mark, key, pieces): (&str, &str, Vec<Hash>) = postcard::from_bytes(&bytes).ok()?;
+            // One that repeated a blob could make the reader allocate any amount of memory.
+            let has_no_repeats = HashSet::<_>::from_iter(&pieces).len() == pieces.len();
+            ((mark, key) == (MARK, self.key) && has_no_repeats).then_some(())?;
+            Some(pieces.iter().map(|&it| self.read(it)).collect::<Option<Vec<_>>>()?.concat())
         })
     }
 }

@@ -121,7 +121,9 @@ impl Checkpoints<'_> {
                 (key == self.key).then_some(Checkpoint { hash, manifest })
             });
         let mut checkpoints: Vec<_> = published.collect();
-        checkpoints.sort_by_key(|it| (Reverse(it.manifest.barrier.from), *it.hash.as_bytes()));
+        checkpoints.sort_by_key(|Checkpoint { hash, manifest }| {
+            (Reverse((manifest.barrier.from, manifest.wall_time)), *hash.as_bytes())
+        });
         checkpoints.into_iter()
     }
 

@@ -74,7 +74,7 @@ fn in_spans(
     let (started, initial) = (Instant::now(), output.summary.clone());
     let means = &Means {
         experiment,
-        executor: simulation.executor.inspect(|it| it.pass_has_begun()),
+        executor: simulation.executor.inspect(|it| it.pass_has_begun(true)),
         checkpoints: None,
         memory: Some(budget.memory),
         should_stop: control.should_stop,

@@ -34,7 +34,8 @@ const PURPOSE: &str = "full coverage";
 const BYTES_OF_STATES: usize = 1 << 30;
 const SHARE_OF_FREE_MEMORY: f64 = 0.25;
 
-/// It also waits while so many spans wait for a core. A run that has lacked memory takes turns: its fluid model
+/// It also waits while so many spans wait for a core, since a checkpoint has nothing of what lies beyond the spans that
+/// have been joined. A run that has lacked memory takes turns: its fluid model
 /// cuts so many spans, and is then put away until they have ended.
 const FEW_SPANS: usize = 6;
 
@@ -92,6 +93,8 @@ pub(super) struct SpanPass<'scope, 'a> {
     started: VecDeque<(Start, Window, f64)>,
     /// The samples of the others, without their outputs, and the sum of their transmissions.
     joined: (Vec<Sample>, f64),
+    /// How many spans had ended in earlier attempts.
+    restored: usize,
     stitcher: Stitcher,
     pub sampler: Sampler<'scope, 'a>,
     pub stop: Option<Stop>,
@@ -206,6 +209,7 @@ impl<'scope, 'a> SpanPass<'scope, 'a> {
             restart: Start::default(),
             started: VecDeque::new(),
             joined: Default::default(),
+            restored: 0,
             stitcher: Stitcher::default(),
             sampler,
             stop: None,
@@ -399,7 +403,12 @@ impl NetworkModel for SpanPass<'_, '_> {
         } else {
             self.make_way_for_spans();
             let (done, control) = (self.share_done(), self.control);
-            self.sampler.wait_for_one_with(&|| (control.on_progress)(done));
+            let backlog = self.sampler.backlog();
+            self.sampler.wait_for_one_with(&|sampler| {
+                (control.on_progress)(done);
+                // Other machines take spans without the end of any, and must not run out of them.
+                !sampler.has_executor() || sampler.backlog() >= backlog
+            });
         }
         if self.now() >= self.experiment.fabric.settings.stop_time() {
             self.stop = Some(Stop::Diverged);
@@ -438,6 +447,10 @@ impl NetworkModel for SpanPass<'_, '_> {
         false
     }
 
+    fn has_got_on(&self) -> bool {
+        self.joined.0.len() + self.sampler.samples.len() > self.restored
+    }
+
     fn restore(&mut self, saved: &[u8]) -> bool {
         let Ok(((at, state, exposure), mut survey, joined, samples, stitcher)) =
             postcard::from_bytes::<Saved<'_>>(saved)
@@ -458,6 +471,7 @@ impl NetworkModel for SpanPass<'_, '_> {
         self.restart = Start { at, state: state.into(), exposure: exposure.to_vec() };
         (self.open, self.joined, self.stitcher) = (self.restart.clone(), joined, stitcher);
         self.sampler.restore(samples);
+        self.restored = self.joined.0.len() + self.sampler.samples.len();
         true
     }
 

@@ -11,6 +11,7 @@ mod gaps;
 mod hand_over;
 mod intervals;
 mod runs;
+mod turns;
 mod unequal_paths;
 
 use fabric_model::Experiment;

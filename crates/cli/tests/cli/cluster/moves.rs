@@ -21,9 +21,17 @@ reads = [{ servers = 8, clients = 1, count = 1500, within = "8s", bytes = "4MB" 
 "#;
 
 impl Cluster {
-    fn start_as(&self, owner: &str, args: &str) -> Running {
+    pub(super) fn start_as(&self, owner: &str, args: &str) -> Running {
         let wrapper = format!("env FABRIC_BENCH_USER={owner}");
         self.test_dir.start_under(&wrapper, &format!("{args} {THERE}"))
+    }
+
+    fn start_slurms_script(&self) -> Running {
+        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../cluster/src/slurm/worker.sh");
+        // The function stands in for Slurm's command, and says that the task has been cancelled.
+        self.test_dir
+            .write("task.sh", format!("squeue() {{ :; }}\nexport TMPDIR=$PWD\n. {script}\n"));
+        self.test_dir.start_under("sh task.sh", "c/cluster.toml")
     }
 
     fn workers(&self) -> Vec<WorkerStatus> {
@@ -114,6 +122,45 @@ fn a_worker_that_is_told_to_stop_stores_a_checkpoint_even_if_its_runs_get_the_si
         assert_eq!(causes(&cluster.runs()[0]), [Cause::Released, Cause::Committed]);
         cluster.assert_resumed_with_the_same_result();
     }
+}
+
+/// Slurm signals the task's script, and when it preempts the task, the worker as well.
+#[test]
+fn a_worker_under_slurms_script_stores_a_checkpoint_however_often_it_is_signalled() {
+    let cluster = with_a_long_scenario();
+    let task = cluster.start_slurms_script();
+    let run = cluster.start("run long.toml --checkpoint-every 1h --out there");
+    cluster.wait_for_progress();
+    let worker = cluster.workers()[0].pid;
+    let process = child_of(worker).unwrap();
+    signal(process, Signal::STOP);
+    for (pid, how) in
+        [(worker, Signal::TERM), (task.child.id(), Signal::TERM), (process, Signal::CONT)]
+    {
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        signal(pid, how);
+    }
+    task.wait().exits(0);
+
+    let _second = cluster.start(WORKER);
+    run.wait().exits(0);
+    cluster.assert_resumed_with_the_same_result();
+}
+
+#[test]
+fn a_worker_under_slurms_script_ends_within_its_notice_although_no_server_takes_its_result() {
+    let cluster = with_a_long_scenario();
+    cluster.queue_run();
+    cluster.kill_server("server-1");
+    let settings = std::fs::read_to_string(cluster.test_dir.path("c/server-1.toml")).unwrap();
+    cluster.test_dir.write("c/server-1.toml", format!("keep_free_mb = 1000000000\n{settings}"));
+    cluster.up(0);
+    let task = cluster.start_slurms_script();
+    wait_for("a result", || task.complained().contains("still trying").then_some(()));
+
+    signal(task.child.id(), Signal::USR1);
+    task.wait().exits(0).complains("its notice has run out");
+    assert_eq!(causes(&cluster.runs()[0]), [Cause::Released]);
 }
 
 #[test]

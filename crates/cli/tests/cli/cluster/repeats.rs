@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use fabric_cluster::Cause;
+use fabric_cluster::{Cause, Kind, RunRecord};
 
 use super::scheduling::causes;
 use super::{Cluster, bundle};
@@ -33,6 +33,25 @@ fn a_fetch_goes_on_past_a_lost_result() {
     let fetch = format!("runs fetch --sweep {} --out f", cluster.sweep_of(10));
     cluster.call(&fetch).exits(3).complains(&format!("cannot fetch run {}", lost.key.short()));
     assert_eq!(names_in(&cluster.test_dir.path("f/hpcc")).len(), 9);
+}
+
+#[test]
+fn a_fetch_goes_on_past_runs_that_have_been_deleted_or_queued_again_since_it_began() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    let worker = cluster.start(super::upgrades::WORKER);
+    cluster.call(&format!("{SWEEP} 3")).exits(0);
+    drop(worker);
+    let mut runs = cluster.runs();
+    runs.sort_by_key(|run| run.seed);
+    cluster.call(&format!("runs delete {} {}", runs[0].key, runs[1].key)).exits(0);
+    let _again = cluster.start("sweep scenario.toml --scheme hpcc --out again");
+    cluster.run_where("the first to be queued", |run| run.state.is_pending());
+
+    let place = |run: &RunRecord| (run.key, cluster.test_dir.path(&format!("f/{}", run.seed)));
+    let wanted = Vec::from_iter(runs.iter().map(place));
+    let fetched = cluster.remote.wait(cluster.remote.client.fetch_available(&wanted)).unwrap();
+    let kinds = Vec::from_iter(fetched.into_iter().map(|it| it.err().map(|error| error.kind)));
+    assert_eq!(kinds, [Some(Kind::Gone), Some(Kind::Gone), None]);
 }
 
 #[test]

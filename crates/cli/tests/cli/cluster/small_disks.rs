@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use fabric_cluster::ClusterFile;
 use fabric_cluster::api::{Claim, GetStatus, Join, WorkerStatus};
 use fabric_study::BUILD;
 
@@ -193,4 +194,21 @@ fn records_never_take_the_room_that_full_stores_need_for_a_deletion() {
         cluster.call(&format!("runs delete {}", keys.join(" "))).exits(0);
         cluster.wait_for_servers(servers);
     }
+}
+
+#[test]
+fn a_worker_whose_file_names_only_a_full_server_saves_its_results_on_the_others() {
+    let cluster = Cluster::with_workers(0);
+    cluster.kill_server("server-3");
+    let settings = fs::read_to_string(cluster.test_dir.path("c/server-3.toml")).unwrap();
+    cluster.test_dir.write("c/server-3.toml", format!("keep_free_mb = 1000000000\n{settings}"));
+    cluster.up(0);
+    let full = cluster.server("the full server", |it| it.is_full);
+    let mut file = ClusterFile::read(&cluster.test_dir.path("c/cluster.toml")).unwrap();
+    file.servers = vec![full.url];
+    cluster.test_dir.write("only.toml", toml::to_string(&file).unwrap());
+
+    let _worker =
+        cluster.test_dir.start("cluster worker --threads 1 --scratch c --cluster only.toml");
+    cluster.call("run scenario.toml --scheme hpcc --out o").exits(0);
 }

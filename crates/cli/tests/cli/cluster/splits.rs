@@ -3,8 +3,10 @@
 use std::fs;
 use std::path::PathBuf;
 
+use fabric_cluster::{Cause, State};
 use rustix::process::Signal;
 
+use super::scheduling::causes;
 use super::{Cluster, SERVERS, reasons, signal};
 use crate::harness::{RunFolder, Running, names_in, wait_for};
 use crate::random_scenario;
@@ -192,6 +194,37 @@ fn a_split_run_goes_on_without_a_follower_that_is_killed() {
     let run = cluster.begin_busy_run("--processes 3");
     signal(run.others[0], Signal::KILL);
     cluster.assert_resumed(run, "2 workers");
+}
+
+#[test]
+fn a_follower_that_is_told_to_stop_has_its_leader_hand_the_run_on() {
+    let cluster = Cluster::with_workers(2);
+    cluster.test_dir.write("scenario.toml", BUSY.replace("10ms", "1000s"));
+    let _command = cluster.start("run scenario.toml --out o --checkpoint-every 1h --processes 2");
+    let leader = wait_for("its leader to simulate", || {
+        cluster.status().workers.into_iter().find(|it| !it.so_far.is_empty())
+    });
+    let follower = cluster.status().workers.into_iter().find(|it| it.pid != leader.pid).unwrap();
+    signal(follower.pid, Signal::TERM);
+
+    let run = cluster.run_where("the attempt's end", |run| !causes(run).is_empty());
+    assert_eq!(causes(&run), [Cause::Released], "{:?}", reasons(&run));
+    assert!(cluster.checkpoint_folders().iter().any(|it| it.join("latest").exists()));
+}
+
+#[test]
+fn split_runs_that_fill_every_worker_keep_no_other_owners_run_from_starting() {
+    let cluster = Cluster::with_workers(2);
+    cluster.test_dir.write("endless.toml", BUSY.replace("10ms", "1000s"));
+    let _ann = cluster.start_as("ann", "run endless.toml --seeds 3 --processes 2 --out ann");
+    let running = || cluster.runs().iter().filter(|it| it.state == State::Running).count();
+    wait_for("two of them", || (running() == 2).then_some(()));
+
+    for (processes, seed) in [("", 1), ("--processes 2", 2)] {
+        let run = format!("run scenario.toml --scheme hpcc --seed {seed} {processes} --out {seed}");
+        cluster.start_as("bob", &run).wait().exits(0);
+    }
+    assert_eq!(running(), 2);
 }
 
 #[test]

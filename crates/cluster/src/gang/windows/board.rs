@@ -28,7 +28,7 @@ const TIME_TO_COLLECT: Duration = Duration::from_millis(250);
 const SHARE_OF_RUN_FOR_A_SPAN: f64 = 0.4;
 
 /// `T` is what it takes to simulate a window.
-pub(super) struct Board<T> {
+pub(crate) struct Board<T> {
     windows: BTreeMap<usize, Window<T>>,
     /// Counts the windows and their copies.
     last_number: usize,
@@ -40,6 +40,8 @@ pub(super) struct Board<T> {
     pub is_awaited: bool,
     /// The cost of all windows, if that is known before the pass has ended, as it is at full coverage.
     pub work_of_run: Option<f64>,
+    /// Whether the run has full coverage.
+    pub has_spans: bool,
     /// Whether the run is to stop once no window is under way.
     pub is_closing: bool,
     pub totals: Totals,
@@ -68,7 +70,7 @@ struct WindowCopy {
 
 /// Names a copy of a window, and says how many threads it deserves.
 #[derive(Clone, Copy)]
-pub(super) struct Ticket {
+pub(crate) struct Ticket {
     window: usize,
     copy: usize,
     pub threads: usize,
@@ -78,7 +80,7 @@ pub(super) struct Ticket {
 }
 
 #[derive(Clone, Copy)]
-pub(super) enum Taker<'a> {
+pub(crate) enum Taker<'a> {
     /// With so many free cores.
     Leader(usize),
     Helper(&'a Request),
@@ -87,8 +89,18 @@ pub(super) enum Taker<'a> {
 impl<T: Clone> Board<T> {
     pub fn new(cores: usize) -> Self {
         let (windows, paces, totals, work_of_run) = Default::default();
-        let (is_awaited, is_closing) = (false, false);
-        Self { windows, last_number: 0, paces, cores, is_awaited, work_of_run, is_closing, totals }
+        let (is_awaited, has_spans, is_closing) = (false, false, false);
+        Self {
+            windows,
+            last_number: 0,
+            paces,
+            cores,
+            is_awaited,
+            work_of_run,
+            has_spans,
+            is_closing,
+            totals,
+        }
     }
 
     /// Returns the window's number.
@@ -113,13 +125,20 @@ impl<T: Clone> Board<T> {
         copies.filter(|it| it.helper.is_some()).map(|it| it.threads).sum()
     }
 
+    /// How many windows nobody has, beyond one for each core of the helpers, which will be back for more.
+    pub fn backlog(&self) -> usize {
+        let waiting = self.windows.values().filter(|it| it.copies.is_empty());
+        waiting.count().saturating_sub(self.helping())
+    }
+
     /// Any task that has this `start`.
     pub fn task_with(&self, start: Hash) -> Option<T> {
         self.windows.values().find(|it| it.start == start).map(|it| it.task.clone())
     }
 
     /// Hands out a window that nobody has, or else a straggler, if its state can be had now. It prefers a state
-    /// that the `taker` has, then one that no helper has, and then the costliest window.
+    /// that the `taker` has, then one that no helper has, and then the costliest window. Spans go in order, since
+    /// a run that resumes repeats its fluid pass from the first that is missing.
     pub fn take(&mut self, taker: Taker<'_>, now: Instant) -> Option<(Ticket, T)> {
         let (request, free_cores) = match taker {
             Taker::Leader(free_cores) => (None, free_cores),
@@ -132,7 +151,7 @@ impl<T: Clone> Board<T> {
                 false => Some(sources.free_for(it.start, it.losses < SUSPICIOUS_LOSSES)?),
             };
             let rank = (it.copies.len(), source.map(|_| sources.is_spread(it.start)));
-            Some((rank, it.cost, number, source))
+            Some((rank, if self.has_spans { 0.0 } else { it.cost }, number, source))
         });
         let (.., number, source) =
             choices.min_by(|a, b| a.0.cmp(&b.0).then(b.1.total_cmp(&a.1)))?;
@@ -195,6 +214,11 @@ impl<T: Clone> Board<T> {
         self.windows.remove(&number);
     }
 
+    /// Takes all windows off the board, and returns their tasks.
+    pub fn clear(&mut self) -> impl Iterator<Item = T> + use<T> {
+        std::mem::take(&mut self.windows).into_values().map(|it| it.task)
+    }
+
     /// Whether the run is to stop, and would lose no window by that. A run that waits for none goes on, as it may be
     /// about to end.
     pub fn is_drained(&self, now: Instant) -> bool {
@@ -204,16 +228,21 @@ impl<T: Clone> Board<T> {
             && self.totals.last_finished.is_none_or(|at| now >= at + TIME_TO_COLLECT)
     }
 
-    /// A run that waits for its windows first gets one done, so that it gets on however often it is stopped.
+    /// A run first gets a window done, so that it gets on however often it is stopped. Only a fluid pass that has
+    /// checkpoints of its own need not, and one that cuts spans has none.
     fn is_closed(&self) -> bool {
-        self.is_closing && (!self.is_awaited || self.totals.windows > 0)
+        let has_got_on = self.totals.windows > 0 || !(self.is_awaited || self.has_spans);
+        self.is_closing && has_got_on
     }
 
     /// The work that each core has left, if all are to end together.
     fn cost_per_core(&self) -> f64 {
         let left: f64 = self.windows.values().map(|window| window.cost).sum();
         let in_pass = self.work_of_run.map_or(f64::INFINITY, |it| it * SHARE_OF_RUN_FOR_A_SPAN);
-        (if self.is_awaited { left.min(in_pass) } else { in_pass }) / self.cores as f64
+        // A pass that waits for spans has more to come.
+        let has_all =
+            if self.has_spans { self.totals.pass_ended.is_some() } else { self.is_awaited };
+        (if has_all { left.min(in_pass) } else { in_pass }) / self.cores as f64
     }
 
     /// Only helpers that are at work and are being heard count.
@@ -333,6 +362,18 @@ mod tests {
         assert!(board.take(Leader(1), at(61)).is_none() && !board.is_drained(at(61)));
         board.finish(second, at(62));
         assert_eq!([62, 63].map(|time| board.is_drained(at(time))), [false, true]);
+    }
+
+    #[test]
+    fn a_pass_that_cuts_spans_is_stopped_only_once_the_first_of_them_is_done() {
+        let (mut board, at) = board(1, &[1, 5, 9]);
+        (board.has_spans, board.is_closing) = (true, true);
+        assert_eq!((board.is_drained(at(0)), board.backlog()), (false, 3));
+
+        let (ticket, cost) = board.take(Helper(&request(1, 1)), at(1)).unwrap();
+        assert_eq!((cost, board.backlog()), (1, 1));
+        board.finish(ticket, at(2));
+        assert!(board.is_drained(at(3)));
     }
 
     #[test]

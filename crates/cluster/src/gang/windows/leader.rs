@@ -17,6 +17,7 @@ use super::thread_limits::ThreadLimits;
 use super::totals::Totals;
 use super::wire::{self, Hello, News, Order, Request};
 use crate::api::{Invitation, OfferWindows};
+use crate::gang::Stop;
 use crate::gang::endpoint::{self, Endpoint, IncomingStream};
 use crate::process::single_threaded_runtime;
 use crate::{AttemptId, Client, ClusterFile, Hash};
@@ -31,7 +32,7 @@ const SOURCE_INTERVAL: Duration = Duration::from_millis(10);
 /// How often a leader looks whether it should stop.
 const STOP_INTERVAL: Duration = Duration::from_millis(50);
 
-/// It listens from the start of the fluid pass until it is dropped.
+/// It listens from the start of the fluid pass until the run needs no more windows.
 pub(crate) struct WindowLeader<'a> {
     shared: Arc<Shared>,
     /// The leader's cores that have no window.
@@ -39,16 +40,10 @@ pub(crate) struct WindowLeader<'a> {
     /// How many windows have the others.
     under_way: Mutex<usize>,
     limits: OnceLock<ThreadLimits>,
-    /// Is told that the run has windows.
-    on_begin: &'a (dyn Fn() + Sync),
+    /// Is told whether the run has windows, whenever that changes.
+    on_change: &'a (dyn Fn(bool) + Sync),
     /// See [`WindowExecutor::is_short_of_memory`].
     pub lacked_memory: bool,
-}
-
-/// Stops a run once none of its windows is under way, since those have no checkpoints.
-pub(crate) struct StopBetweenWindows {
-    pub is_asked: Arc<AtomicBool>,
-    pub should_stop: Arc<AtomicBool>,
 }
 
 struct Shared {
@@ -57,7 +52,7 @@ struct Shared {
     board: Mutex<Board<Arc<Posted>>>,
     /// Helpers wait here in turn while nobody is free to send them a state.
     line: Mutex<()>,
-    stop: StopBetweenWindows,
+    stop: Stop,
     is_over: AtomicBool,
 }
 
@@ -75,13 +70,13 @@ impl<'a> WindowLeader<'a> {
         cluster: watch::Receiver<ClusterFile>,
         attempt: AttemptId,
         idle_cores: &'a SpareCores,
-        stop: StopBetweenWindows,
-        on_begin: &'a (dyn Fn() + Sync),
+        stop: Stop,
+        on_change: &'a (dyn Fn(bool) + Sync),
     ) -> Self {
         let board = Mutex::new(Board::new(1));
         let (line, is_over, under_way, limits) = Default::default();
         let shared = Arc::new(Shared { cluster, attempt, board, line, stop, is_over });
-        Self { shared, idle_cores, under_way, limits, on_begin, lacked_memory: false }
+        Self { shared, idle_cores, under_way, limits, on_change, lacked_memory: false }
     }
 
     pub fn totals(&self) -> Totals {
@@ -94,6 +89,7 @@ impl<'a> WindowLeader<'a> {
         let lock = || self.under_way.lock().expect("nothing panics while it is locked");
         let (mut under_way, free_cores) = (lock(), self.idle_cores.take(usize::MAX));
         let fits = free_cores >= if *under_way == 0 { 1 } else { limits.min };
+        let fits = fits && !self.shared.stop.at_once.load(Relaxed);
         let take = || self.shared.board().take(Taker::Leader(free_cores), Instant::now());
         let Some((ticket, window)) = fits.then(take).flatten() else {
             self.idle_cores.give(free_cores);
@@ -114,8 +110,9 @@ impl<'a> WindowLeader<'a> {
 }
 
 impl WindowExecutor for WindowLeader<'_> {
-    fn pass_has_begun(&self) {
-        (self.on_begin)();
+    fn pass_has_begun(&self, has_spans: bool) {
+        self.shared.board().has_spans = has_spans;
+        (self.on_change)(true);
         // Without a listener or its threads, the leader does every window itself.
         _ = spawn(&self.shared, Shared::listen);
         _ = spawn(&self.shared, Shared::stop_when_asked);
@@ -132,6 +129,16 @@ impl WindowExecutor for WindowLeader<'_> {
     fn pass_has_ended(&self) {
         self.set_pass_waiting(true);
         self.shared.board().totals.pass_ended = Some(Instant::now());
+    }
+
+    fn windows_have_ended(&self) {
+        self.shared.is_over.store(true, Relaxed);
+        self.shared.board().clear().for_each(|window| window.is_over.store(true, Relaxed));
+        (self.on_change)(false);
+    }
+
+    fn backlog(&self) -> usize {
+        self.shared.board().backlog()
     }
 
     fn run(
@@ -201,11 +208,12 @@ impl Shared {
         Ok(())
     }
 
+    /// Ends the run's turn once none of its windows is under way, since those have no checkpoints.
     fn stop_when_asked(self: Arc<Self>) -> io::Result<()> {
         while !self.is_over.load(Relaxed) {
             let mut board = self.board();
-            board.is_closing = self.stop.is_asked.load(Relaxed);
-            self.stop.should_stop.fetch_or(board.is_drained(Instant::now()), Relaxed);
+            board.is_closing = self.stop.after_turn.load(Relaxed);
+            self.stop.at_once.fetch_or(board.is_drained(Instant::now()), Relaxed);
             drop(board);
             thread::sleep(STOP_INTERVAL);
         }
@@ -218,11 +226,18 @@ impl Shared {
         let mut cluster = self.cluster.clone();
         let client = Client::new(&cluster.borrow_and_update()).map_err(io::Error::other)?;
         let client = client.with_retry_timeout(Duration::ZERO);
-        let mut offer = OfferWindows { attempt: self.attempt, invitation, cores: 0, helping: 0 };
+        let mut offer = OfferWindows {
+            attempt: self.attempt,
+            invitation,
+            cores: 0,
+            helping: 0,
+            is_awaited: false,
+        };
         let mut emptied_at = None::<Instant>;
         while !self.is_over.load(Relaxed) {
             offer.cores = self.board().wanted(Instant::now());
             offer.helping = self.board().helping();
+            offer.is_awaited = self.board().is_awaited;
             if offer.cores == 0 && emptied_at.is_some_and(|at| at.elapsed() < EMPTY_OFFER_INTERVAL)
             {
                 thread::sleep(OFFER_INTERVAL / 10);
@@ -289,5 +304,49 @@ impl Shared {
                 _ => return Err(io::ErrorKind::Interrupted.into()),
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use fabric_study::Job;
+
+    use super::*;
+    use crate::WorkerId;
+
+    /// It has traffic for days of a core.
+    const ENDLESS: &str = r#"schemes = ["dcqcn"]
+topology = { kind = "star", hosts = 4 }
+training = [{ ranks = 4, bytes = "1GiB", iterations = 100000 }]
+"#;
+
+    #[test]
+    fn a_window_on_the_leaders_own_cores_ends_when_the_run_needs_no_more() {
+        let (label, files) = ("dcqcn".to_owned(), Default::default());
+        let job = Job { label, seed: 1, scenario: ENDLESS.to_owned().into(), files };
+        let experiment = &job.load().unwrap().build("dcqcn", 1).unwrap();
+        let task = &serde_json::from_value(serde_json::json!({
+            "window": { "span": { "from": 0, "until": 1_u64 << 50 }, "purpose": "" },
+            "required_tags": [], "cost": 1.0, "share": 1.0, "bounds": null,
+        }))
+        .unwrap();
+        let cluster = ClusterFile { servers: Vec::new(), token: String::new(), authority: None };
+        let attempt = AttemptId { worker: WorkerId(1), claim: 0, run: Hash::MIN };
+        let (cores, (after_turn, at_once)) = (SpareCores::default(), Default::default());
+        cores.give(1);
+        let (cluster, stop) = (watch::channel(cluster).1, Stop { after_turn, at_once });
+        let leader = &WindowLeader::new(cluster, attempt, &cores, stop, &|_| {});
+        leader.pass_has_ended();
+
+        let is_over = &AtomicBool::new(false);
+        thread::scope(|scope| {
+            let window = scope.spawn(|| leader.run(task, experiment, is_over));
+            while leader.totals().copies == 0 {
+                thread::sleep(STOP_INTERVAL);
+            }
+            is_over.store(true, Relaxed);
+            leader.windows_have_ended();
+            assert!(window.join().unwrap().is_err());
+        });
     }
 }

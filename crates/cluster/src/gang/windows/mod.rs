@@ -14,5 +14,10 @@ mod totals;
 mod wire;
 
 pub(crate) use helper::Helper;
-pub(crate) use leader::{StopBetweenWindows, WindowLeader};
+pub(crate) use leader::WindowLeader;
 pub(crate) use totals::Totals;
+#[cfg(test)]
+pub(crate) use {
+    board::{Board, Taker, Ticket},
+    wire::{News, Request},
+};

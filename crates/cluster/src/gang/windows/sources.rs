@@ -15,7 +15,7 @@ const MAX_FROM_LEADER: usize = 4;
 const MAX_FROM_HELPER: usize = 2;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) enum Source {
+pub(crate) enum Source {
     Leader,
     Helper(SocketAddr),
 }

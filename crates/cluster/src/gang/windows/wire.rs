@@ -21,7 +21,7 @@ pub(super) enum Hello {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Request {
+pub(crate) struct Request {
     /// Where it listens for other helpers.
     pub address: SocketAddr,
     pub free_cores: usize,
@@ -41,7 +41,7 @@ pub(super) struct Order {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) enum News {
+pub(crate) enum News {
     Fetching,
     Building,
     Simulating,

@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use crate::AttemptId;
 use crate::api::{RunPace, WorkerPace};
+use crate::{AttemptId, clock};
 
 /// A run must have simulated for this long before its progress says what is left.
 const MEASURE_FOR: Duration = Duration::from_millis(1500);
@@ -21,7 +21,7 @@ pub(super) struct Gauge {
     pub useful_threads: usize,
     /// About how long its last checkpoint would take to reach another worker.
     pub transfer_time: Duration,
-    share_done: f64,
+    pub share_done: f64,
     work_done: f64,
     /// Its process's CPU time, and when that last grew.
     cpu: (Duration, Instant),
@@ -31,7 +31,7 @@ pub(super) struct Gauge {
 
 impl Gauge {
     pub fn new(work_done: f64) -> Self {
-        let began = Instant::now();
+        let began = clock::now();
         Self {
             began,
             started: None,
@@ -44,45 +44,54 @@ impl Gauge {
         }
     }
 
+    /// Leaves out the time for which the attempt has waited to start.
+    pub fn restart(&mut self) {
+        *self = Self::new(self.work_done);
+    }
+
     pub fn note_progress(&mut self, share_done: f64) {
         self.share_done = share_done;
-        self.started.get_or_insert((Instant::now(), self.began.elapsed()));
+        self.started.get_or_insert((clock::now(), clock::since(self.began)));
     }
 
     pub fn note_cpu_time(&mut self, cpu: Duration) {
         if cpu != self.cpu.0 {
-            self.cpu = (cpu, Instant::now());
+            self.cpu = (cpu, clock::now());
         }
         if self.started.is_some() {
-            self.counted.get_or_insert((cpu, Instant::now()));
+            self.counted.get_or_insert((cpu, clock::now()));
         }
     }
 
     /// Counts the CPU time since the last call as work on a core of this `speed`. Returns how many cores that
     /// amounts to, if the run has been simulating for long enough to tell.
     pub fn count_work(&mut self, speed: f64) -> Option<f64> {
-        let (before, since) =
-            std::mem::replace(self.counted.as_mut()?, (self.cpu.0, Instant::now()));
+        let (before, since) = std::mem::replace(self.counted.as_mut()?, (self.cpu.0, clock::now()));
         let cpu = self.cpu.0.saturating_sub(before);
         self.work_done += cpu.as_secs_f64() * speed;
-        let is_telling = since.elapsed() >= MEASURE_FOR / 2 && self.share_done < 1.0;
-        is_telling.then(|| cpu.div_duration_f64(since.elapsed()))
+        let is_telling = clock::since(since) >= MEASURE_FOR / 2 && self.share_done < 1.0;
+        is_telling.then(|| cpu.div_duration_f64(clock::since(since)))
+    }
+
+    /// For how long it has simulated.
+    pub fn simulated(&self) -> Duration {
+        self.started.map_or(Duration::ZERO, |(at, _)| clock::since(at))
     }
 
     /// Whether it has simulated for `times` as long as it took to start.
     pub fn has_run_for(&self, times: u32) -> bool {
-        self.started.is_some_and(|(at, took)| at.elapsed() >= took * times)
+        self.started.is_some_and(|(at, took)| clock::since(at) >= took * times)
     }
 
     /// About how long the run would stand still if it moved from cores of this `speed`.
     pub fn move_seconds(&self, speed: f64, threads: usize) -> f64 {
-        let start = self.started.map_or(self.began.elapsed(), |(_, took)| took).as_secs_f64();
+        let start = self.started.map_or(clock::since(self.began), |(_, took)| took).as_secs_f64();
         let replay = REPLAY_SHARE * self.work_done / (speed * threads.max(1) as f64);
         start.max(replay) + self.transfer_time.as_secs_f64()
     }
 
     pub fn pace(&self, attempt: AttemptId, threads: usize, speed: f64) -> RunPace {
-        let is_measured = self.started.is_some_and(|(at, _)| at.elapsed() >= MEASURE_FOR);
+        let is_measured = self.started.is_some_and(|(at, _)| clock::since(at) >= MEASURE_FOR);
         let work_left = self.work_done * (1.0 - self.share_done) / self.share_done;
         RunPace {
             attempt,
@@ -91,19 +100,19 @@ impl Gauge {
             work_done: self.work_done,
             work_left: (is_measured && work_left.is_finite()).then_some(work_left),
             move_seconds: self.move_seconds(speed, threads),
-            is_stalled: self.cpu.1.elapsed() >= STALLED_AFTER,
+            is_stalled: clock::since(self.cpu.1) >= STALLED_AFTER,
             would_restart: false,
             kind: 0,
         }
     }
 
     pub fn age(&self) -> Duration {
-        self.began.elapsed()
+        clock::since(self.began)
     }
 }
 
 /// Whether the servers should hear of a `new` pace, after the one that was `told`.
-pub(super) fn is_news(told: &WorkerPace, new: &WorkerPace) -> bool {
+pub(crate) fn is_news(told: &WorkerPace, new: &WorkerPace) -> bool {
     let differs = |a: f64, b: f64| (a - b).abs() > TOLERANCE * a.max(b);
     let exact = |it: &RunPace| (it.attempt, it.threads, it.useful_threads, it.is_stalled);
     let [left, done] = [|it: &RunPace| it.work_left.unwrap_or(0.0), |it: &RunPace| it.work_done];
