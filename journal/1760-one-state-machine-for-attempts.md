@@ -16,7 +16,7 @@ The end of a turn is one function of those two and of the loan, and it is evalua
 
 - **Memory is lent as cores are.** The rule for who gives way is the same. The only difference is that the borrower waits for its lenders.
 - **A follower leaves through its leader,** either at once or when the run has had its turn.
-- **Swaps stay, for packet runs only.** Without them, five equal runs on four cores take 1.6 times the best schedule. For sampled runs they rested on a work left that was wrong several times over, and made most of the needless moves.
+- **Swaps stay, for packet runs only.** Without them, five equal runs on four cores take 1.6 times the best schedule. For sampled runs they rested on a work left that an outside check found wrong several times over.
 
 ## The simulation
 

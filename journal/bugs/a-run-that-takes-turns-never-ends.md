@@ -23,7 +23,7 @@ We also considered letting each turn last for a share of all the work so far. Th
 ## Test
 
 `the_end_of_a_turn_breaks_off_no_work_that_lacks_a_checkpoint` in `worker/supervision.rs`, `a_run_that_is_to_stop_gets_a_window_done_and_waits_for_those_under_way` in `gang/windows/board.rs`,
-and `a_sampled_run_that_takes_turns_with_another_owner_ends_with_the_result_of_one_machine`. The engine's call to its store has no test of its own. The trial above now ends after 45 s and 29 CPU seconds.
+and `a_sampled_run_that_takes_turns_with_another_owner_ends_with_the_result_of_one_machine`. The engine's call to its store got its test later, in `sampled/tests/sampled/turns.rs`, and windows that outlast a turn theirs in [the simulation](../1760-one-state-machine-for-attempts.md). The trial above now ends after 45 s and 29 CPU seconds.
 
 ## Cost
 

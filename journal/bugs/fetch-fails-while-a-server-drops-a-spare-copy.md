@@ -6,4 +6,4 @@ A server makes sure of a copy in its own store, and then opens it. In between, t
 
 That error is now `Unavailable`, so the client asks again or elsewhere. A file that no server has is still called missing.
 
-No test of CI holds this, because the race takes up to a minute of requests to show. Its script is `known-issues/cluster/fetch-fails-while-a-server-drops-a-spare-copy/repro` at commit 0d8d716b.
+The race takes up to a minute of requests to show. So `a_server_that_drops_its_copy_of_a_file_as_it_serves_it_does_not_call_that_missing` makes every third opening of one file fail. The race's script is `known-issues/cluster/fetch-fails-while-a-server-drops-a-spare-copy/repro` at commit 0d8d716b.

@@ -80,7 +80,7 @@ impl Cluster {
         let fetched = remote
             .wait_unless_stopped(remote.client.fetch_for_verdict(&done), control)
             .ok_or_else(|| {
-            let remedy = "the cluster keeps them; repeat the command with another --out";
+            let remedy = "the cluster keeps them; repeat the command";
             Error::Cancelled(format!("not all of the results were fetched, but {remedy}"))
         })?;
         let mut folders = RunFolders { missing, ..RunFolders::default() };

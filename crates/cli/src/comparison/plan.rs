@@ -69,7 +69,10 @@ impl ComparisonPlan {
         let outputs = reports::in_folder(out.path());
         for run in &runs {
             outputs.check_no_link(run.dir.strip_prefix(out.path()).unwrap_or(&run.dir))?;
-            ensure_usable(&run.dir, options.resume)?;
+            match options.cluster {
+                Some(_) => ensure_absent_or_fetched(run)?,
+                None => ensure_usable(&run.dir, options.resume)?,
+            }
         }
         ensure_drawn_faults_are_modelled(&runs)?;
         ensure_room_for_report(out.path())?;
@@ -262,6 +265,19 @@ fn ensure_usable(dir: &Path, may_exist: bool) -> Result<()> {
         RunWriter::ensure_idle(dir).map_err(Error::invalid_input)?;
     }
     Ok(())
+}
+
+/// Refuses the folder of a `run` on a cluster, unless it has a result of the same inputs, as when the command is
+/// repeated. The fetch then checks that it is the cluster's very result.
+fn ensure_absent_or_fetched(run: &PlannedRun) -> Result<()> {
+    let job = || JobFactory::default().job(&run.scenario, &run.label, run.seed);
+    if run.dir.symlink_metadata().is_err()
+        || ensure_resumable(&run.dir, &job()).is_ok_and(|it| !it.summary.can_resume())
+    {
+        return Ok(());
+    }
+    let exists = fabric_records::Error::Exists(run.dir.clone());
+    Err(Error::InvalidInput(format!("{exists}; give another --out")))
 }
 
 /// Compares each of the `planned` runs that has a folder with its inputs. Runs are done side by side,

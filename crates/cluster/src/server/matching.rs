@@ -109,12 +109,7 @@ impl Mirror {
         room: &Room,
     ) -> Option<Choice<'_>> {
         let is_eligible = |run| self.is_eligible(run, worker);
-        let may_begin = |turn: &Turn<'_>| {
-            let is_split = self.queue.is_split(turn.sweep);
-            !(self.queue.is_set_aside(turn.sweep)
-                || self.rendezvous_slots.is_deferred(turn.sweep)
-                || is_split && !self.has_room_for_a_part(turn.owner, worker, room))
-        };
+        let may_begin = |turn: &Turn<'_>| self.may_begin(turn, worker, room);
         let fits = |turn: &Turn<'_>| may_begin(turn) && !room.too_large.contains(&turn.sweep);
         let shares =
             LazyCell::new(|| self.shares(|at, run| at == id && room.lenders.contains(&run)));
@@ -149,13 +144,7 @@ impl Mirror {
         let fresh =
             first.filter(|fresh| windows.is_none_or(|it| !self.windows_go_first(&it, fresh)));
 
-        let may_come = |turn: &Turn<'_>| {
-            fits(turn)
-                && is_eligible(turn.run)
-                && (!room.has_just_crashed || self.is_stalled(turn.run))
-                && !room.held.contains(&turn.run)
-                && !self.is_too_small(turn.run, worker.memory_bytes)
-        };
+        let may_come = |turn: &Turn<'_>| fits(turn) && self.may_move_to(turn.run, worker, room);
         // The worker's speed may have changed since it asked.
         let speed = self.workers.get(&id).unwrap_or(worker).pace.speed / self.paces.slowdown(id);
         // An owner's windows can be done anywhere, so they keep no cores from that owner's run.
@@ -193,6 +182,21 @@ impl Mirror {
             lenders: vec![(lender, self.threads_of(lender))],
             reason: Reason::Move,
         })
+    }
+
+    /// Whether a `turn`'s sweep may have a run on a `worker` now, if its `room` has the cores and the memory.
+    fn may_begin(&self, turn: &Turn<'_>, worker: &WorkerStatus, room: &Room) -> bool {
+        let is_split = self.queue.is_split(turn.sweep);
+        !(self.queue.is_set_aside(turn.sweep)
+            || self.rendezvous_slots.is_deferred(turn.sweep)
+            || is_split && !self.has_room_for_a_part(turn.owner, worker, room))
+    }
+
+    fn may_move_to(&self, run: Hash, worker: &WorkerStatus, room: &Room) -> bool {
+        self.is_eligible(run, worker)
+            && (!room.has_just_crashed || self.is_stalled(run))
+            && !room.held.contains(&run)
+            && !self.is_too_small(run, worker.memory_bytes)
     }
 
     /// Whether any run or window waits for a worker that `is_idle`, or else may borrow a busy one's cores.

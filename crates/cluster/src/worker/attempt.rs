@@ -156,24 +156,29 @@ impl Worker {
                     self.handle(id, Event::Reported(report));
                 }
                 None => {
-                    let is_foreign = !process.is_of_this_build(None);
-                    drop(process.reports);
-                    let ended = process.child.wait().await.at(dir.path())?;
-                    if is_foreign && ended.code().is_some() {
-                        return Err(self.note_other_program());
-                    }
-                    let how = match ended.signal() == Some(Signal::KILL.as_raw()) {
-                        true => Exit::Killed { is_by_kernel: meter.has_kernel_killed() },
-                        false => Exit::Otherwise,
-                    };
-                    let said = fs::read_to_string(&process.log).unwrap_or_default();
-                    let message = format!("its process ended with {ended} {}", said.trim());
-                    self.handle(id, Event::Exited { how, message: message.trim().to_owned() });
+                    self.handle(id, self.wait_for_exit(process, &meter).await?);
                     break;
                 }
             }
         }
         Ok(actions.recv().await)
+    }
+
+    /// Waits for a `process` that has stopped reporting.
+    async fn wait_for_exit(&self, mut process: TaskProcess, meter: &Meter) -> Result<Event> {
+        let is_foreign = !process.is_of_this_build(None);
+        drop(process.reports);
+        let ended = process.child.wait().await.at(&process.log)?;
+        if is_foreign && ended.code().is_some() {
+            return Err(self.note_other_program());
+        }
+        let how = match ended.signal() == Some(Signal::KILL.as_raw()) {
+            true => Exit::Killed { is_by_kernel: meter.has_kernel_killed() },
+            false => Exit::Otherwise,
+        };
+        let said = fs::read_to_string(&process.log).unwrap_or_default();
+        let message = format!("its process ended with {ended} {}", said.trim());
+        Ok(Event::Exited { how, message: message.trim().to_owned() })
     }
 
     /// Returns a new folder that has the task, and the checkpoints of the `last` folder.

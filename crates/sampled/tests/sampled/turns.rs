@@ -177,3 +177,45 @@ fn samples_of_any_size_are_kept_beside_the_checkpoints() {
     checkpoints.write_annex(&samples).unwrap();
     assert!(checkpoints.read_annex() == Some(samples));
 }
+
+/// Notes how many checkpoints it had when it was told that no more will come.
+struct Counting(CheckpointFolder, [AtomicUsize; 2]);
+
+impl CheckpointStore for Counting {
+    fn put(&self, hash: blake3::Hash, bytes: &[u8]) -> std::io::Result<()> {
+        self.0.put(hash, bytes)
+    }
+
+    fn get(&self, hash: blake3::Hash) -> std::io::Result<Vec<u8>> {
+        self.0.get(hash)
+    }
+
+    fn publish(
+        &self,
+        checkpoints: &[blake3::Hash],
+        needed: &[blake3::Hash],
+    ) -> std::io::Result<()> {
+        self.1[0].fetch_add(1, Relaxed);
+        self.0.publish(checkpoints, needed)
+    }
+
+    fn published(&self) -> Vec<blake3::Hash> {
+        self.0.published()
+    }
+
+    fn run_is_past_checkpoints(&self) {
+        self.1[1].store(self.1[0].load(Relaxed), Relaxed);
+    }
+}
+
+#[test]
+fn a_store_is_told_when_it_has_a_runs_last_checkpoint() {
+    for engine in ["engine=packet", "engine=fluid"] {
+        let folder = tempfile::tempdir().unwrap();
+        let store = &Counting(CheckpointFolder::of(folder.path()), Default::default());
+        let checkpoints = Some(Checkpoints { store, key: "test", interval: Some(Duration::ZERO) });
+        run(&[engine], &Means { checkpoints, ..Means::default() });
+        let [all, when_told] = store.1.each_ref().map(|it| it.load(Relaxed));
+        assert!(all > 0 && when_told == all, "{engine}: {when_told} of {all}");
+    }
+}

@@ -2,11 +2,12 @@
 
 use std::fs;
 
+use fabric_cluster::api::ListSweeps;
 use fabric_cluster::{Cause, Kind, RunRecord};
 
 use super::scheduling::causes;
 use super::{Cluster, bundle};
-use crate::harness::names_in;
+use crate::harness::{names_in, wait_for};
 
 const SWEEP: &str = "sweep scenario.toml --scheme hpcc --out s --seeds";
 
@@ -22,6 +23,40 @@ fn a_repeated_fetch_gets_the_rest_and_refuses_a_folder_that_differs() {
 
     cluster.test_dir.write("f/hpcc/seed-1/scenario.toml", "edited");
     cluster.call(&fetch).exits(2).complains("already exists");
+}
+
+#[test]
+fn a_command_goes_on_in_a_folder_that_has_some_of_its_results_and_in_no_other() {
+    let cluster = Cluster::new("--servers 1 --workers 1");
+    let run = "run scenario.toml --scheme hpcc --out o";
+    cluster.call(&format!("{run} --seeds 2")).exits(0);
+    cluster.call(&format!("{run} --seeds 3")).exits(0);
+    assert_eq!(names_in(&cluster.test_dir.path("o/hpcc")).len(), 3);
+
+    let other = cluster.call(&format!("{run} --set switch.buffer=9MB"));
+    assert!(!other.exits(2).complains("already exists").stderr.contains("--resume"));
+    cluster.test_dir.call(&format!("{run} --seed 4")).exits(0);
+    let local = cluster.test_dir.run_folder("o", "hpcc", 4).summary();
+    cluster.call(&format!("{run} --seed 4")).exits(2).complains("already exists");
+    assert_eq!(cluster.test_dir.run_folder("o", "hpcc", 4).summary(), local);
+}
+
+#[test]
+fn a_server_that_drops_its_copy_of_a_file_as_it_serves_it_does_not_call_that_missing() {
+    let cluster = Cluster::with_workers(0);
+    cluster.queue_run();
+    let sweep = cluster.remote.call(&ListSweeps { limit: 1 }).unwrap().remove(0).sweep;
+    cluster.kill_server("server-1");
+    let library = cluster.test_dir.compile_library("lose_file", include_str!("lose_file.c"));
+    let preload = format!("env LD_PRELOAD={} LOST_FILE={}", library.display(), sweep.outline);
+    let _server =
+        cluster.test_dir.start_under(&preload, "cluster server c/server-1.toml --dir c/server-1");
+    wait_for("server 1", || cluster.runs_at(0));
+
+    let client = cluster.client_of(0);
+    let errors = (0..30).filter_map(|_| cluster.remote.wait(client.outline(&sweep)).err());
+    let kinds = Vec::from_iter(errors.map(|error| error.kind));
+    assert!(!kinds.is_empty() && kinds.iter().all(|&it| it == Kind::Unavailable), "{kinds:?}");
 }
 
 #[test]
