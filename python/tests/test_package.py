@@ -222,7 +222,7 @@ def test_a_worker_ends_if_another_release_is_installed_under_it(other):
     command("cluster up --local --servers 1 --workers 0 --dir c")
     worker = subprocess.Popen([installed, *f"cluster worker --threads 1 --scratch w {there}".split()])
     try:
-        wait_for(lambda: json.loads(command("cluster status --json --dir c").stdout)["workers"])
+        wait_for(lambda: json.loads(command(f"cluster status --json {there}").stdout)["workers"])
         installed.write_text(f"#!/bin/sh\n{other}\n")
         with subprocess.Popen([COMMAND, *f"run incast.toml --out o {there}".split()]) as client:
             try:

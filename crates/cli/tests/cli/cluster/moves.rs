@@ -150,7 +150,9 @@ fn a_worker_under_slurms_script_stores_a_checkpoint_however_often_it_is_signalle
 #[test]
 fn a_worker_under_slurms_script_ends_within_its_notice_although_no_server_takes_its_result() {
     let cluster = with_a_long_scenario();
-    cluster.queue_run();
+    let command = cluster.start("run scenario.toml --scheme hpcc --out o");
+    cluster.sweep_of(1);
+    drop(command);
     cluster.kill_server("server-1");
     let settings = std::fs::read_to_string(cluster.test_dir.path("c/server-1.toml")).unwrap();
     cluster.test_dir.write("c/server-1.toml", format!("keep_free_mb = 1000000000\n{settings}"));
