@@ -75,6 +75,7 @@ pub use latest::latest_run;
 pub use loads::Loads;
 pub use mark::RequirementStatus;
 pub use metrics::{Metrics, show};
+pub use part::Part;
 pub use paused_share::paused_shares;
 pub use provenance::Figure;
 pub use provenance::{Provenance, Provenances, maximum_note, note_queues_at_limit, with_note};

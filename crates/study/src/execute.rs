@@ -25,7 +25,9 @@ use crate::certain_miss::{CERTAIN_MISS, MissWatch, can_stop, forecast, misses_of
 use crate::error::At;
 use crate::recovery::{Opened, with_remedy_for_full_disk};
 use crate::so_far::{Publisher, Tracker};
-use crate::{BUILD, BusiestLink, Error, JobFactory, MEASURING, Recovery, WeakPoint, files};
+use crate::{
+    BUILD, BusiestLink, Error, JobFactory, MEASURING, Recovery, WeakPoint, files, weak_points,
+};
 
 /// A run that is built and has not begun.
 pub struct PreparedRun<'a> {
@@ -74,12 +76,14 @@ pub struct MeasuredRun {
     /// The link between switches that it used most, if it used any.
     #[serde(default)]
     pub busiest_link: Option<BusiestLink>,
-    /// Where and when a failed link would hurt it most. Only a run that meets its requirements has any.
+    /// Where and when a link is worth cutting. Only a run that meets its requirements, and was asked to record
+    /// paths, has any.
     #[serde(default)]
     pub weak_points: Vec<WeakPoint>,
-    /// The tags of the loads that are known to use no link between switches. They are found with the weak points.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub local_loads: Vec<String>,
+    /// What the wait for a lost last packet would do to each required figure that it can move: the amount that
+    /// it adds, or for a rate the factor. It is found with the weak points.
+    #[serde(default)]
+    pub lost_tails: Metrics,
     /// The requirements that it could no longer have met, if `stop_at_miss` stopped it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub certain_misses: Vec<Requirement>,
@@ -290,9 +294,9 @@ impl MeasuredRun {
         let kinds_of_failure = setup.as_ref().map(Setup::kinds_of_failure).filter(|&it| it > 0);
         let busiest_link = (records.as_ref().zip(setup.as_ref()))
             .and_then(|(records, setup)| BusiestLink::of(&records.ports, &setup.fabric.topology));
-        let (weak_points, local_loads) = match records.as_ref().zip(setup.as_ref()) {
+        let (weak_points, lost_tails) = match records.as_ref().zip(setup.as_ref()) {
             Some((records, setup)) if diagnoses.is_empty() && !setup.requirements.is_empty() => {
-                WeakPoint::all(&run.summary, records, setup, &metrics)?
+                weak_points::survey(&run.summary, records, setup, &metrics)?
             }
             _ => Default::default(),
         };
@@ -312,7 +316,7 @@ impl MeasuredRun {
             hardware,
             busiest_link,
             weak_points,
-            local_loads,
+            lost_tails,
             certain_misses,
             kinds_of_failure,
             lossless_queues_at_limit: at_limit.transpose()?.unwrap_or(0),

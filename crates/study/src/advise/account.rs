@@ -8,6 +8,7 @@ use fabric_verdict::advice::{
     self, Advice, AdvisedChange, ChangeClass, Configuration, Confirmation, Evaluation, Gain,
     Impossibility, NotExported, Outcome, Premises, StressTest, Worth,
 };
+use itertools::Itertools;
 
 use super::candidate::Candidate;
 use super::driver::{Driver, Reason};
@@ -83,6 +84,16 @@ pub(super) fn advice(driver: &mut Driver, conclusion: Conclusion, reused_runs: u
         let candidates = counted(stopped as u64, "candidate");
         advice.notes.insert(0, format!(
             "`until` stopped runs of {candidates}, which may pass. Give a later time, or none, to judge them."
+        ));
+    }
+    if let Conclusion::Meets { confirmation, .. } = &conclusion
+        && let (done, promised) =
+            (confirmation.result.seeds.len(), confirmer.seeds_promised(trials))
+        && (done as u64) < promised
+    {
+        advice.notes.insert(0, format!(
+            "The budget allowed only {done} of the {promised} fresh seeds that an answer should pass, so it \
+             may be lucky. Give a larger --budget with the same --out to go on."
         ));
     }
     if open_purchases > 0 {
@@ -261,7 +272,7 @@ fn notes(trials: &Trials, best: TrialId, conclusion: &Conclusion) -> Vec<String>
                 notes.push(format!("With {with}, {scheme} is cheaper and failed on no seed, but it has less room and was not confirmed."));
             }
             notes.extend(losses_note(&trials[best]));
-            notes.extend(unaimed_cuts_note(trials, best));
+            notes.extend(survival_note(trials, best).or_else(|| unaimed_cuts_note(trials, best)));
             notes.extend(on_sale_note(trials, best));
             notes.extend(missing_price_note(&trials.catalogues[candidate.scheme], candidate));
         }
@@ -333,19 +344,24 @@ fn unaimed_cuts_note(trials: &Trials, answer: TrialId) -> Option<String> {
     }
     let why = match run.summary.path_records {
         Some(PathRecords::Congested) => "Its packets take many paths",
-        Some(PathRecords::All) if run.summary.condensed.is_none() => {
-            "It has more loads and jobs than cuts"
-        }
         _ => "Its runs do not record every packet's path",
     };
     let timeout = trials[answer].candidate.timeouts.nic;
-    let cost = match trials.survives_cuts {
-        true => {
-            "Each time or rate that losing it could move therefore includes one timeout".to_owned()
-        }
-        false => format!("Losing that costs at least `nic.rto`, which is {timeout}"),
-    };
-    Some(format!("{why}, so no cut could be aimed at the last of a message. {cost}."))
+    Some(format!(
+        "{why}, so no cut could be aimed at the last of a message. Losing that costs at least `nic.rto`, \
+         which is {timeout}."
+    ))
+}
+
+/// If the `answer` had to survive cuts, says what that rests on.
+fn survival_note(trials: &Trials, answer: TrialId) -> Option<String> {
+    let cuts = Some(&trials[answer].tried_cuts).filter(|it| !it.is_empty())?;
+    let seeds = counted(cuts.iter().map(|&(seed, _)| seed).unique().count() as u64, "seed");
+    Some(format!(
+        "In all, it passed {} on {seeds}, and another may hurt more. A cut can take the last packet of a \
+         message at any time. Each confirmed time or rate that this could move therefore includes one timeout.",
+        counted(cuts.len() as u64, "simulated link failure")
+    ))
 }
 
 /// If only its losses have ruled out some trial, says how to allow for them.

@@ -51,8 +51,6 @@ pub(crate) struct Timeouts {
     pub nccl: Duration,
     /// That of all other traffic.
     pub nic: Duration,
-    /// For how long routes still lead to a link that has failed.
-    pub reconvergence: Duration,
 }
 
 /// How much trouble a candidate is. Candidates are compared field by field, in this order.
@@ -111,6 +109,11 @@ impl Candidate {
         {
             return Err(Error::Refused(format!("`{key}` is pinned, and would become {to}")));
         }
+        let experiment = if roundings.is_empty() {
+            experiment
+        } else {
+            scenario.build(label, scenario.seed())?
+        };
         let settings = &experiment.fabric.settings;
         let nic = settings.nic.rto;
         Ok(Self {
@@ -125,11 +128,7 @@ impl Candidate {
             work,
             // Faults can lose messages, and comparing the losses of two runs takes all of each.
             can_stop: can_stop(&experiment) && experiment.fabric.faults.is_empty(),
-            timeouts: Timeouts {
-                nccl: settings.nccl.rto.unwrap_or(nic),
-                nic,
-                reconvergence: settings.routing.reconvergence,
-            },
+            timeouts: Timeouts { nccl: settings.job_timers().rto, nic },
             has_fluid_estimates: has_fluid_estimates(experiment)?,
         })
     }

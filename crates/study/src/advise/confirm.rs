@@ -55,7 +55,7 @@ pub(super) enum Need {
     /// The candidate failed on no seed, but the budget ended before that was convincing.
     MoreBudget,
     /// The candidate is confirmed.
-    Nothing(Confirmation),
+    Nothing,
 }
 
 impl Confirmer {
@@ -65,16 +65,20 @@ impl Confirmer {
 
     /// On how many seeds a candidate must pass if its margins are wide.
     pub fn seeds_wanted(&self, trials: &Trials) -> u64 {
-        let by_length = || {
+        // Every further candidate has its own chance to pass by luck.
+        let seeds = || (self.seeds_promised(trials) + self.failures).min(MAX_SEEDS);
+        self.asked.unwrap_or_else(|| seeds().min((trials.budget / 4).max(FIRST_SEEDS)))
+    }
+
+    /// On how many seeds an answer is confirmed if the budget allows it.
+    pub(super) fn seeds_promised(&self, trials: &Trials) -> u64 {
+        self.asked.unwrap_or_else(|| {
             let whole = trials.tried().filter(|(_, trial)| trial.estimated_seed.is_none());
             let runs = whole.flat_map(|(_, trial)| trial.runs.values());
             let length = runs.map(|run| run.summary.link_transmissions).min().unwrap_or(0);
             let row = SEEDS_BY_LENGTH.iter().find(|(most, _)| length <= *most);
-            // Every further candidate has its own chance to pass by luck.
-            let seeds = row.map_or(FIRST_SEEDS, |(_, seeds)| *seeds) + self.failures;
-            seeds.min(MAX_SEEDS).min((trials.budget / 4).max(FIRST_SEEDS))
-        };
-        self.asked.unwrap_or_else(by_length)
+            row.map_or(FIRST_SEEDS, |(_, seeds)| *seeds)
+        })
     }
 
     /// The seeds on which the next candidate must pass. Their number depends on how long a run is, so
@@ -129,15 +133,23 @@ impl Confirmer {
         had_begun
     }
 
+    /// The runs of the trial `id` on the seeds that it was given, and that have had no part in the search.
+    fn fresh_runs<'a>(&self, trials: &'a Trials, id: TrialId) -> Vec<&'a MeasuredRun> {
+        let is_own =
+            |(owner, seed): &&(TrialId, u64)| *owner == id && !trials.search_seeds.contains(seed);
+        self.taken.iter().filter(is_own).filter_map(|(_, seed)| trials[id].runs.get(seed)).collect()
+    }
+
+    /// The confirmation of the trial `id`, which [needs](Self::need) nothing more.
+    pub(super) fn confirmation(&self, trials: &Trials, id: TrialId) -> Confirmation {
+        judge(trials, &self.fresh_runs(trials, id), PROBABILITY)
+    }
+
     /// Says what the trial `id` needs, which has failed on no seed. It may have the `available` runs, but
     /// beyond its first seeds it leaves a `reserve` of them.
     pub(super) fn need(&self, trials: &Trials, id: TrialId, available: u64, reserve: u64) -> Need {
         let affordable = |reserve: u64| available.saturating_sub(reserve);
-        let own = self
-            .taken
-            .iter()
-            .filter(|(owner, seed)| *owner == id && !trials.search_seeds.contains(seed));
-        let runs = Vec::from_iter(own.filter_map(|(_, seed)| trials[id].runs.get(seed)));
+        let runs = self.fresh_runs(trials, id);
         let (done, wanted) = (runs.len() as u64, self.seeds_wanted(trials));
         let first = if wanted < 2 * FIRST_SEEDS { wanted.min(affordable(reserve)) } else { 0 };
         let first = first.max(FIRST_SEEDS.min(wanted)).min(done + affordable(0));
@@ -162,7 +174,7 @@ impl Confirmer {
         let needed = if is_convincing { 0 } else { MIN_SEEDS_IF_MARGINAL };
         // The reserve is of no use without an answer.
         match (needed.max(self.asked.unwrap_or(0)).saturating_sub(done), affordable(0)) {
-            (0, _) => Need::Nothing(confirmation),
+            (0, _) => Need::Nothing,
             (_, 0) => Need::MoreBudget,
             (lacking, affordable) => Need::Seeds(lacking.min(affordable)),
         }

@@ -184,7 +184,7 @@ pub(crate) mod tests {
             kinds_of_failure: None,
             busiest_link: None,
             weak_points: Vec::new(),
-            local_loads: Vec::new(),
+            lost_tails: Metrics::default(),
             certain_misses: Vec::new(),
             lossless_queues_at_limit: 0,
             settings_hash: None,

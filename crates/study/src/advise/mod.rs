@@ -78,8 +78,8 @@ pub struct Advising {
     /// Keys or tables that must stay as they are.
     pub pins: Vec<String>,
     /// Whether the answer must also pass if one link between switches fails, on every seed.
-    // Off by default, because it takes up to six runs for each pass, and the answer often needs special
-    // hardware. Use it if the limits must hold through a failure. See journal/233-the-worst-link-failure.md.
+    // Off by default, because it takes up to six runs for each pass and hundreds for the answer, and the answer often needs special
+    // hardware. Use it if the limits must hold through a failure. See journal/1850-surviving-any-cut.md.
     pub survive_link: bool,
 }
 
@@ -187,7 +187,8 @@ impl Adviser {
     /// Has the reports of progress carry the advice so far, and a guess of the runs after the next round.
     fn publish(&mut self, search_runs: &mut SearchRuns<'_>, conclusion: Conclusion) {
         let Driver { trials, confirmer, .. } = &self.driver;
-        let for_ending = confirmer.next_seeds(trials).count() as u64 + trials.max_cuts();
+        let for_ending =
+            confirmer.next_seeds(trials).count() as u64 + cuts::MAX_CUTS + trials.further_cuts();
         let later_runs = match (&conclusion, self.driver.best_pass()) {
             (Conclusion::Meets { .. }, _) => 0,
             (_, Some(_)) => for_ending,

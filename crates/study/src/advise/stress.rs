@@ -4,13 +4,15 @@
 //! All tests take seeds on which the answer has passed, so whatever fails is due to the condition.
 
 use fabric_config::export::{Fate, accounts};
+use fabric_model::settings::Settings;
 use fabric_verdict::advice::{Stress, StressTest};
 use itertools::Itertools;
-use toml::Value;
+use toml::{Table, Value};
 
-use super::cuts::{Cut, FIRST_CUTS};
+use super::cuts::{Cut, FIRST_CUTS, MAX_CUTS};
 use super::scenario_file::edited;
 use super::trials::{TrialId, Trials};
+use crate::changes::KeyClass;
 use crate::{Error, Job, MeasuredRun, SearchRuns};
 
 /// One run for each of the two tests that every answer has.
@@ -20,9 +22,6 @@ pub(super) const MIN_RUNS: u64 = 2;
 pub(super) const CONFIRMED_PER_SEED: usize = 6;
 
 const LOAD_FACTOR: f64 = 1.2;
-
-/// The settings that hardware simply does without if no format can express them, by table and key.
-const UNSET_BY_EXPORT: [(&str, &str); 2] = [("switch", "queue_limit"), ("nic", "ack_priority")];
 
 /// A test that has not been run yet.
 struct Plan {
@@ -42,8 +41,7 @@ pub(super) fn run(
     seeds: &[u64],
 ) -> Result<Vec<StressTest>, Error> {
     let omitted = omitted_keys(trials, id, seeds[0])?;
-    let affordable =
-        trials.remaining_runs() / (1 + trials.max_cuts() + u64::from(!omitted.is_empty()));
+    let affordable = trials.remaining_runs() / (1 + MAX_CUTS + u64::from(!omitted.is_empty()));
     let count = (seeds.len() / CONFIRMED_PER_SEED).min(affordable as usize).max(1);
     let surveyed_first = seeds.iter().copied().sorted_by_key(|&it| !trials.is_surveyed(id, it));
     let few = &Vec::from_iter(surveyed_first.take(count))[..];
@@ -147,6 +145,7 @@ fn failed_link(trials: &Trials, id: TrialId, seeds: &[u64]) -> Result<Plan, Erro
 }
 
 /// This cuts a link at each of the first `count` weak points of the answer's runs on these `seeds`.
+/// If the answer had to survive cuts, these are all that it has had on them.
 fn worst_cut(
     trials: &Trials,
     id: TrialId,
@@ -154,13 +153,15 @@ fn worst_cut(
     count: usize,
 ) -> Result<Option<Plan>, Error> {
     let fabric = &trials[id].candidate.fabric(trials.first_seed)?;
-    let cuts = seeds.iter().flat_map(|&seed| {
-        Cut::during(trials.uncut_run(id, seed), fabric)
-            .into_iter()
-            .take(count)
-            .map(move |cut| (seed, cut))
-    });
-    let cuts = Vec::from_iter(cuts);
+    let of_seed = |&seed: &u64| {
+        let cuts = Cut::during(trials.uncut_run(id, seed), fabric);
+        cuts.into_iter().take(count).map(move |cut| (seed, cut))
+    };
+    let is_wanted = |(seed, cut): &(u64, Cut)| seeds.contains(seed) && !cut.is_known;
+    let cuts: Vec<_> = match trials.survives_cuts {
+        true => trials[id].tried_cuts.iter().copied().filter(is_wanted).collect(),
+        false => seeds.iter().flat_map(of_seed).collect(),
+    };
     let condition = match cuts.len() {
         0 => return Ok(None),
         1 => "a link that fails during the run".to_owned(),
@@ -183,33 +184,34 @@ fn more_load(trials: &Trials, id: TrialId, seeds: &[u64]) -> Plan {
     Plan::new(Stress::MoreLoad, condition, seeds.iter().map(job).collect())
 }
 
-/// Returns those of [`UNSET_BY_EXPORT`] that the export of the trial `id` would leave out.
-fn omitted_keys(
-    trials: &Trials,
-    id: TrialId,
-    seed: u64,
-) -> Result<Vec<(&'static str, &'static str)>, Error> {
+/// Returns the choices of the trial `id` that no export can write, each with the default that hardware
+/// then has. Assumptions, such as the watchdog, stay as the scenario has them.
+fn omitted_keys(trials: &Trials, id: TrialId, seed: u64) -> Result<Vec<(String, Value)>, Error> {
     let candidate = &trials[id].candidate;
     let experiment = candidate.scenario.build(candidate.label(), seed)?;
-    let accounts = accounts(&experiment, candidate.label());
-    let is_omitted = |(table, key): &(&str, &str)| {
-        let key = format!("{table}.{key}");
-        accounts.iter().any(|it| it.key == key && it.fate == Fate::Written(&[]))
+    let [own, defaults] = [&experiment.fabric.settings, &Settings::default()]
+        .map(|it| serde_json::to_value(it).expect("settings are plain data"));
+    let with_default = |key: String| {
+        let pointer = format!("/{}", key.replace('.', "/"));
+        let default = defaults.pointer(&pointer).filter(|&it| Some(it) != own.pointer(&pointer))?;
+        Some((key, Value::try_from(default).unwrap_or_else(|_| "none".into())))
     };
-    Ok(UNSET_BY_EXPORT.into_iter().filter(is_omitted).collect())
+    let omitted = accounts(&experiment, candidate.label()).into_iter().filter(|it| {
+        it.fate == Fate::Written(&[]) && matches!(KeyClass::of(&it.key), Some(KeyClass::Choice(_)))
+    });
+    Ok(omitted.filter_map(|it| with_default(it.key)).collect())
 }
 
-fn as_exported(trials: &Trials, id: TrialId, seeds: &[u64], omitted: &[(&str, &str)]) -> Plan {
-    let job = |&seed: &u64| {
-        edited(trials.job(id, seed), |scenario| {
-            for &(table, key) in omitted {
-                if let Some(Value::Table(table)) = scenario.get_mut(table) {
-                    table.insert(key.into(), "none".into());
-                }
-            }
-        })
+fn as_exported(trials: &Trials, id: TrialId, seeds: &[u64], omitted: &[(String, Value)]) -> Plan {
+    let set = |scenario: &mut Table, (key, default): &(String, Value)| {
+        let mut names = key.split('.');
+        let table = scenario.get_mut(names.next()?)?;
+        *names.try_fold(table, |value, name| value.get_mut(name))? = default.clone();
+        Some(())
     };
-    let keys = Vec::from_iter(omitted.iter().map(|(table, key)| format!("{table}.{key}")));
-    let condition = format!("{} unset", keys.join(" and "));
+    let job = |&seed: &u64| {
+        edited(trials.job(id, seed), |scenario| omitted.iter().for_each(|it| _ = set(scenario, it)))
+    };
+    let condition = format!("{} unset", omitted.iter().map(|(key, _)| key).join(" and "));
     Plan::new(Stress::AsExported, condition, seeds.iter().map(job).collect())
 }

@@ -57,6 +57,20 @@ pub(crate) fn stop_rule(
     }
 }
 
+/// Returns the progress that the operations of a stopped run had made.
+fn times_of(summary: &Summary, records: &Records, setup: &Setup) -> Result<OperationTimes, Error> {
+    let mut times = OperationTimes::new(summary, Some(&setup.fabric));
+    records.messages.for_each(|message| {
+        let Some(start_ns) = message.start_ns else { return };
+        times.add_start(message.id, start_ns);
+        times.add_delivery(message.id, message.delivered_ns.unwrap_or(summary.simulated_time_ns));
+        if message.delivered_ns.is_some() {
+            times.add_bytes(message.id, message.dst, message.bytes);
+        }
+    })?;
+    Ok(times)
+}
+
 /// Returns the requirements that a stopped run could no longer have met, given its `metrics` so far.
 pub(crate) fn misses_of(
     summary: &Summary,
@@ -64,16 +78,7 @@ pub(crate) fn misses_of(
     setup: &Setup,
     metrics: &Metrics,
 ) -> Result<Vec<Requirement>, Error> {
-    let mut times = OperationTimes::new(summary, Some(&setup.fabric));
-    let now_ns = summary.simulated_time_ns;
-    records.messages.for_each(|message| {
-        let Some(start_ns) = message.start_ns else { return };
-        times.add_start(message.id, start_ns);
-        times.add_delivery(message.id, message.delivered_ns.unwrap_or(now_ns));
-        if message.acked_ns.is_some() {
-            times.add_bytes(message.id, message.src, message.bytes);
-        }
-    })?;
+    let (times, now_ns) = (times_of(summary, records, setup)?, summary.simulated_time_ns);
     let is_missed = |requirement: &&Requirement| {
         let best_possible = match requirement.metric {
             Metric::Overflow | Metric::Drops => metrics.get(requirement.key()),
@@ -92,16 +97,7 @@ pub(crate) fn forecast(
     setup: &Setup,
     (metrics, sources): (&mut Metrics, &mut Provenances),
 ) -> Result<(), Error> {
-    let (mut times, now_ns) =
-        (OperationTimes::new(summary, Some(&setup.fabric)), summary.simulated_time_ns);
-    records.messages.for_each(|message| {
-        let Some(start_ns) = message.start_ns else { return };
-        times.add_start(message.id, start_ns);
-        times.add_delivery(message.id, message.delivered_ns.unwrap_or(now_ns));
-        if message.delivered_ns.is_some() {
-            times.add_bytes(message.id, message.src, message.bytes);
-        }
-    })?;
+    let (times, now_ns) = (times_of(summary, records, setup)?, summary.simulated_time_ns);
     let forecast = |(key, figure): (&MetricKey, f64)| {
         let so_far = match key.metric {
             Metric::Undelivered => Some(figure.min(summary.messages.failed as f64)),

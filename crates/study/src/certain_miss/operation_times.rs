@@ -5,17 +5,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use fabric_measure::{Metric, MetricKey, Samples};
 use fabric_model::Fabric;
 use fabric_model::ids::NodeId;
-use fabric_model::settings::QpCount;
+use fabric_model::settings::{CollectiveSchedule, QpCount, Recovery};
 use fabric_records::{Load, LoadKind, Summary};
 use serde::{Deserialize, Serialize};
 
-/// A host may have sent for this long without its records showing it, because ACKs are on their way.
-const MAX_ACK_DELAY_NS: f64 = 100_000.0;
+/// A NIC may hold what has arrived in this long, before it delivers it.
+const MAX_BACKLOG_NS: f64 = 100_000.0;
+
+/// NCCL has at most this many slices under way on a connection.
+const NCCL_STEPS: f64 = 8.0;
 
 /// What is assumed of the rest of a run.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Outlook {
-    /// Every host sends at line rate from now on.
+    /// Every host receives at line rate from now on.
     BestCase,
     /// The host that is furthest behind goes on at its pace so far.
     SamePace,
@@ -31,20 +34,23 @@ pub(super) struct OperationTimes {
 #[derive(Clone)]
 struct LoadProgress {
     load: Load,
-    /// For a collective, the hosts that send on the network, in order of id.
-    senders: Vec<Sender>,
+    /// For a collective, the hosts that receive from the network, in order of id.
+    receivers: Vec<Receiver>,
     operations: Operations,
 }
 
 /// The operations of one load, up to the last that has begun.
 pub(super) type Operations = Vec<Operation>;
 
-/// One host's part in each iteration of a collective.
+/// What one host must receive in each iteration of a collective. Its sender's progress would bound nothing,
+/// because any amount of what was sent may be queued on the way, or lack its ACK.
 #[derive(Clone)]
-struct Sender {
+struct Receiver {
     host: u32,
     bytes: f64,
-    /// The most that it can have sent of messages that are not complete.
+    /// The size of its largest message.
+    largest_bytes: f64,
+    /// The most that it can have received of messages that are not delivered.
     partial_bytes: f64,
     bytes_per_ns: f64,
 }
@@ -53,26 +59,34 @@ struct Sender {
 pub(crate) struct Operation {
     start_ns: Option<u64>,
     last_delivery_ns: u64,
-    /// The bytes of the complete messages of each sender.
-    sent_bytes: Vec<u64>,
+    /// What each receiver has been handed.
+    received: Vec<Received>,
+}
+
+/// The record of a delivery has no size, so a message's bytes are known only once it is acknowledged.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Received {
+    messages: u64,
+    messages_of_known_size: u64,
+    known_bytes: u64,
 }
 
 impl OperationTimes {
     /// The state before a run whose `summary` lists its loads. Without its `fabric`, what the ranks of a
-    /// collective have yet to send is taken to need no time.
+    /// collective have yet to receive is taken to need no time.
     pub fn new(summary: &Summary, fabric: Option<&Fabric>) -> Self {
         let progress = |load: &Load| {
-            let senders = match load.kind {
+            let receivers = match load.kind {
                 LoadKind::Reads | LoadKind::Writes => Vec::new(),
                 // A job's metrics are taken at only one of its sizes.
                 LoadKind::Collective { .. }
                     if summary.loads.iter().filter(|it| it.job == load.job).count() == 1 =>
                 {
-                    fabric.map_or(Some(Vec::new()), |it| senders(it, load.job?))?
+                    fabric.map_or(Some(Vec::new()), |it| receivers(it, load.job?))?
                 }
                 _ => return None,
             };
-            Some(LoadProgress { load: load.clone(), senders, operations: Vec::new() })
+            Some(LoadProgress { load: load.clone(), receivers, operations: Vec::new() })
         };
         let mut loads = Vec::from_iter(
             summary.loads.iter().filter(|it| it.operations > 0).filter_map(progress),
@@ -116,24 +130,36 @@ impl OperationTimes {
         }
     }
 
-    /// Notes that a `host` has sent all its `bytes`.
-    pub fn add_bytes(&mut self, id: u64, host: u32, bytes: u64) {
-        if let Some((operation, senders)) = self.operation_of(id)
-            && let Ok(position) = senders.binary_search_by_key(&host, |it| it.host)
-        {
-            operation.sent_bytes.resize(senders.len(), 0);
-            operation.sent_bytes[position] = operation.sent_bytes[position].saturating_add(bytes);
+    /// Notes that it was delivered to this `host`.
+    pub fn add_receipt(&mut self, id: u64, host: u32) {
+        if let Some(received) = self.received_by(id, host) {
+            received.messages = received.messages.saturating_add(1);
         }
     }
 
-    fn operation_of(&mut self, id: u64) -> Option<(&mut Operation, &[Sender])> {
+    /// Notes how many `bytes` it had, once it has been delivered to this `host`.
+    pub fn add_bytes(&mut self, id: u64, host: u32, bytes: u64) {
+        if let Some(received) = self.received_by(id, host) {
+            received.messages_of_known_size = received.messages_of_known_size.saturating_add(1);
+            received.known_bytes = received.known_bytes.saturating_add(bytes);
+        }
+    }
+
+    fn received_by(&mut self, id: u64, host: u32) -> Option<&mut Received> {
+        let (operation, receivers) = self.operation_of(id)?;
+        let position = receivers.binary_search_by_key(&host, |it| it.host).ok()?;
+        operation.received.resize(receivers.len(), Received::default());
+        Some(&mut operation.received[position])
+    }
+
+    fn operation_of(&mut self, id: u64) -> Option<(&mut Operation, &[Receiver])> {
         let position = self.loads.partition_point(|it| it.load.first_id <= id).checked_sub(1)?;
-        let LoadProgress { load, senders, operations } = &mut self.loads[position];
+        let LoadProgress { load, receivers, operations } = &mut self.loads[position];
         let number = load.operation_of(id)? as usize;
         if number >= operations.len() {
             operations.resize(number + 1, Operation::default());
         }
-        Some((&mut operations[number], senders))
+        Some((&mut operations[number], receivers))
     }
 
     /// The figure that the run will have, seen at `now_ns`. It is `None` if no operation has this metric.
@@ -182,25 +208,28 @@ impl LoadProgress {
     fn time_ns(&self, operation: &Operation, now_ns: u64, outlook: Outlook) -> f64 {
         let start_ns = operation.start_ns.unwrap_or(now_ns);
         let elapsed_ns = now_ns.saturating_sub(start_ns) as f64;
-        let of_sender = |(position, sender): (usize, &Sender)| {
-            let sent = operation.sent_bytes.get(position).copied().unwrap_or(0) as f64;
-            let left_ns = (sender.bytes - sent - sender.partial_bytes) / sender.bytes_per_ns
-                - MAX_ACK_DELAY_NS;
+        let of_receiver = |(position, receiver): (usize, &Receiver)| {
+            let received = operation.received.get(position).copied().unwrap_or_default();
+            let of_unknown_size = received.messages.saturating_sub(received.messages_of_known_size);
+            let done =
+                received.known_bytes as f64 + of_unknown_size as f64 * receiver.largest_bytes;
+            let left_ns = (receiver.bytes - done - receiver.partial_bytes) / receiver.bytes_per_ns
+                - MAX_BACKLOG_NS;
             match outlook {
                 _ if left_ns <= 0.0 => 0.0,
-                Outlook::SamePace if sent > sender.partial_bytes => {
-                    elapsed_ns * sender.bytes / sent
+                Outlook::SamePace if done > receiver.partial_bytes => {
+                    elapsed_ns * receiver.bytes / done
                 }
                 _ => elapsed_ns + left_ns,
             }
         };
         let so_far_ns = operation.last_delivery_ns.saturating_sub(start_ns) as f64;
-        self.senders.iter().enumerate().map(of_sender).fold(so_far_ns, f64::max)
+        self.receivers.iter().enumerate().map(of_receiver).fold(so_far_ns, f64::max)
     }
 }
 
-/// The hosts that send on the network in an iteration of the `job` at this position among the loads.
-fn senders(fabric: &Fabric, job: u32) -> Option<Vec<Sender>> {
+/// The hosts that receive from the network in an iteration of the `job` at this position among the loads.
+fn receivers(fabric: &Fabric, job: u32) -> Option<Vec<Receiver>> {
     #[derive(Default)]
     struct Planned {
         bytes: u64,
@@ -213,22 +242,28 @@ fn senders(fabric: &Fabric, job: u32) -> Option<Vec<Sender>> {
         channels = launch.plan.channels().max(channels);
         launch.for_each_message(|src, message| {
             if !topology.share_domain(src, message.dst) {
-                let planned = by_host.entry(src).or_default();
+                let planned = by_host.entry(message.dst).or_default();
                 planned.bytes += message.bytes.0;
                 planned.largest = planned.largest.max(message.bytes.0);
-                planned.peers.insert(message.dst);
+                planned.peers.insert(src);
             }
         });
     }
-    // A QP sends its messages in order, so only one of them is incomplete at a time.
+    // Under go-back-N a QP takes its messages in order, so only one of them is incomplete at a time.
+    let incomplete = match (settings.nic.recovery, settings.nccl.schedule) {
+        (Recovery::GoBackN, _) => 1.0,
+        (_, CollectiveSchedule::Nccl) => NCCL_STEPS,
+        _ => return Some(Vec::new()),
+    };
     let QpCount::PerPair(qps) = settings.nic.qps else { return Some(Vec::new()) };
     let qps = f64::from(channels)
         * f64::from(settings.nccl.ib_qps_per_connection.map_or(qps, u16::from).max(qps));
-    let sender = |(host, Planned { bytes, largest, peers }): (NodeId, Planned)| Sender {
+    let receiver = |(host, Planned { bytes, largest, peers }): (NodeId, Planned)| Receiver {
         host: host.0,
         bytes: bytes as f64,
-        partial_bytes: peers.len() as f64 * qps * largest as f64,
+        largest_bytes: largest as f64,
+        partial_bytes: peers.len() as f64 * qps * incomplete * largest as f64,
         bytes_per_ns: topology.capacity(host).as_bps() / 8e9,
     };
-    Some(by_host.into_iter().map(sender).collect())
+    Some(by_host.into_iter().map(receiver).collect())
 }

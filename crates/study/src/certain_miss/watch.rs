@@ -66,7 +66,7 @@ impl MissWatch {
         };
         let mut limited = summary.clone();
         limited.loads.retain(|load| is_limited(&load.tag, OperationTimes::can_bound));
-        // A condensed run does not say which host has sent each slice.
+        // A condensed run does not say which host has received each slice.
         let fabric = (!experiment.is_condensed()).then_some(&experiment.fabric);
         let job = |load: &Load| {
             let tag = &experiment.tags[load.tag.0 as usize];
@@ -88,9 +88,12 @@ impl MissWatch {
         match *event {
             Event::Ended { message, posting: Some(posting), ending: Ending::Acked } => {
                 self.times.add_start(message.id.0, posting.start.as_nanos());
-                self.times.add_bytes(message.id.0, node.0, message.bytes.0);
+                self.times.add_bytes(message.id.0, message.dst.0, message.bytes.0);
             }
-            Event::Delivered { id, .. } => self.times.add_delivery(id.0, at.as_nanos()),
+            Event::Delivered { id, .. } => {
+                self.times.add_delivery(id.0, at.as_nanos());
+                self.times.add_receipt(id.0, node.0);
+            }
             Event::Tallied(ref tallied) => {
                 for tally in tallied.collectives.iter().filter(|it| it.slices > 0) {
                     self.times.add_start(tally.ids.start, tally.start.as_nanos());

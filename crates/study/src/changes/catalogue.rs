@@ -99,7 +99,7 @@ impl Catalogue {
         choices: &Choices,
     ) -> Result<Self, Error> {
         let own = choices.vary.iter().filter(|axis| KeyPath::new(&axis.key).applies_to(label));
-        let (fixed, varied) = split_pinned(own.cloned().collect());
+        let (mut fixed, varied) = split_pinned(own.cloned().collect());
         let scenario = load_all(planner, label, fixed.clone())?;
 
         let mut pins = Pins::default();
@@ -112,8 +112,16 @@ impl Catalogue {
         let in_table = Vec::from_iter(in_table);
         scenario.advise().pin.iter().try_for_each(|pin| pins.add_checked(pin, labels))?;
 
-        let baseline =
-            Baseline { expects_faults: choices.expects_faults, ..Baseline::of(&scenario, label)? };
+        let mut baseline = Baseline::of(&scenario, label)?;
+        // Jobs that share a pinned `nic.rto` keep it. Rounding would give them a far longer timeout of their own.
+        let timers = baseline.settings().job_timers();
+        let is_listed = varied.iter().any(|axis| axis.key.ends_with(".rto"));
+        let is_held = pins.hold("nic.rto", label) && !pins.hold("nccl.rto", label) && !is_listed;
+        if is_held && !timers.counts_tries && offers::uses_nccl(&baseline) {
+            fixed.push(("nccl.rto".to_owned(), timers.rto.to_string()));
+            baseline = Baseline::of(&load_all(planner, label, fixed.clone())?, label)?;
+        }
+        baseline.expects_faults = choices.expects_faults;
         let (changes, axes) = (Vec::new(), Vec::new());
         let mut catalogue = Self {
             planner: planner.clone(),

@@ -205,6 +205,8 @@ pub(super) enum Remedy {
     Placement,
     /// A protocol of NCCL's whose flags take none of a link.
     SimpleProtocol,
+    /// The settings of the other switches, for one that has its own.
+    LikeOtherSwitches,
     /// Another buffer or chip.
     Buffer,
     /// More or faster links.

@@ -71,6 +71,8 @@ fn preference(change: &Change) -> (i64, usize) {
 fn gain(change: &Change, made: &[Change], missed: &Assessment) -> f64 {
     let gain = match change.remedy {
         Remedy::Separation => gain_of_priorities(change, made, missed),
+        // One switch that differs is usually a mistake, and any other cure would only hide it.
+        Remedy::LikeOtherSwitches => 1.0,
         // It leaves more of each link for data, as faster links would.
         Remedy::SimpleProtocol => gain_of(&Remedy::Links, missed),
         // Splitting spreads each slice over several paths, as spraying does.

@@ -218,7 +218,7 @@ pub enum Stress {
     FailedLink,
     /// Every load sends 20% more bytes.
     MoreLoad,
-    /// `switch.queue_limit` with PFC and `nic.ack_priority` are unset, since no export can set them.
+    /// The settings that no export can write, such as fast CNP, have their defaults.
     AsExported,
     /// One link between two switches fails during the run, at the worst of several places and times.
     WorstCut,

@@ -271,9 +271,7 @@ impl Driver {
             match self.confirmer.need(&self.trials, id, available, stress::MIN_RUNS + for_next) {
                 Need::Seeds(count) => fresh = count.min(most_seeds),
                 _ if planned > 0 => {}
-                Need::Nothing(confirmation) => {
-                    return Ok(Some(Ending::Confirmed(id, confirmation)));
-                }
+                Need::Nothing => return self.conclude(search_runs, id),
                 Need::MoreBudget => return unconfirmed,
             }
         }
@@ -289,11 +287,35 @@ impl Driver {
             _ => format!("confirming on {seeds}, and trying {others}"),
         });
         self.trials.run(search_runs, round)?;
+        self.learn_from_failure(search_runs, id).map(|()| None)
+    }
+
+    /// Confirms the trial `id`, which has had all its seeds, unless a further cut refutes it.
+    fn conclude(
+        &mut self,
+        search_runs: &mut SearchRuns<'_>,
+        id: TrialId,
+    ) -> Result<Option<Ending>, Error> {
+        if !self.trials.cut_further(search_runs, id)? {
+            return Ok(Some(Ending::GaveUp(Reason::Unconfirmed(id))));
+        }
+        if self.trials[id].passes() {
+            return Ok(Some(Ending::Confirmed(id, self.confirmer.confirmation(&self.trials, id))));
+        }
+        self.learn_from_failure(search_runs, id).map(|()| None)
+    }
+
+    /// If the trial `id` has just failed its confirmation, makes the search's seeds harder.
+    fn learn_from_failure(
+        &mut self,
+        search_runs: &mut SearchRuns<'_>,
+        id: TrialId,
+    ) -> Result<(), Error> {
         if !self.trials[id].passes() && self.confirmer.note_failure(id) {
             self.adopt_worst_seeds(id);
             self.try_upgrades(search_runs, id)?;
         }
-        Ok(None)
+        Ok(())
     }
 
     /// Takes the next step for the trial `id`, which has passed only by a fluid estimate. It first loses

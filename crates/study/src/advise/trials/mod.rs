@@ -14,7 +14,7 @@ use rayon::prelude::*;
 
 use super::candidate::{Candidate, Expense};
 use super::correction::corrected;
-use super::cuts::Cut;
+use super::cuts::{Cut, MAX_CUTS};
 use super::goal::{Goal, shortfall};
 use super::scenario_file::edited;
 use super::screening::Screen;
@@ -54,6 +54,8 @@ pub(crate) struct Trial {
     surveyed_seeds: BTreeSet<u64>,
     /// If it must survive a failed link, the cuts that each of the `runs` has had.
     cuts: BTreeMap<u64, CutsTried>,
+    /// Each seed and cut that it has been run with.
+    pub(super) tried_cuts: Vec<(u64, Cut)>,
     /// The first seed and cut with which it failed.
     failing_cut: Option<(u64, Cut)>,
     /// The [`shortfall`] that cuts are expected to add to a run that has had none.
@@ -84,6 +86,8 @@ pub(crate) struct Trials {
     results: HashMap<Key, MeasuredRun>,
     /// The seeds on which some trial has passed its first cuts, and failed with a later one.
     seeds_with_all_cuts: BTreeSet<u64>,
+    /// The trials that only their further cuts have refuted. Later ones must pass those cuts too.
+    refuted_by_further_cuts: Vec<TrialId>,
 }
 
 impl Trial {
@@ -165,6 +169,7 @@ impl Trials {
             proposed,
             results,
             seeds_with_all_cuts: BTreeSet::new(),
+            refuted_by_further_cuts: Vec::new(),
         }
     }
 
@@ -212,6 +217,7 @@ impl Trials {
             keys,
             surveyed_seeds: BTreeSet::new(),
             cuts: BTreeMap::new(),
+            tried_cuts: Vec::new(),
             failing_cut: None,
             expected_harm: 0.0,
             is_unsound: false,
@@ -384,7 +390,8 @@ impl Trials {
 
     /// How often the budget still allows a trial to be run on a seed. Each time may take several runs.
     pub fn remaining(&self) -> u64 {
-        self.remaining_runs() / if self.survives_cuts { 1 + self.max_cuts() } else { 1 }
+        let runs = self.remaining_runs().saturating_sub(self.further_cuts());
+        runs / if self.survives_cuts { 1 + MAX_CUTS } else { 1 }
     }
 
     /// The runs that the budget still allows.
@@ -460,7 +467,14 @@ impl Trials {
         if self.survives_cuts {
             self.cut_links(search_runs, &sound, &mut results)?;
         }
-        for (&(id, seed), run) in sound.iter().zip(results) {
+        self.note_results(sound.into_iter().zip(results).collect(), after_runs);
+        Ok(())
+    }
+
+    /// Gives trials their `results` on some seeds, and judges them again.
+    fn note_results(&mut self, results: Vec<((TrialId, u64), MeasuredRun)>, after_runs: u64) {
+        let changed = BTreeSet::from_iter(results.iter().map(|&((id, _), _)| id));
+        for ((id, seed), run) in results {
             let losses = self.losses(&run).filter(|_| self[id].estimated_seed != Some(seed));
             let trial = &mut self.trials[id.0];
             if trial.runs.is_empty() {
@@ -473,7 +487,7 @@ impl Trials {
             // A new run can correct another trial's estimate, or show that its losses were avoidable.
             let is_corrected = self.correct_estimate(id);
             let has_lost = self[id].losses.values().any(|&it| it > 0);
-            if is_corrected || has_lost || sound.iter().any(|it| it.0 == id) {
+            if is_corrected || has_lost || changed.contains(&id) {
                 let seeds = Vec::from_iter(self[id].runs.keys().copied());
                 self.trials[id.0].result = Some(self.evaluate(id, &seeds));
             }
@@ -481,7 +495,6 @@ impl Trials {
         if self.survives_cuts {
             self.expect_harm_of_cuts();
         }
-        Ok(())
     }
 
     /// If the trial `id` has a fluid estimate, [corrects](corrected) it by the sampled run on that seed
@@ -498,7 +511,7 @@ impl Trials {
         };
         let similar = self.trials.iter().filter(|it| it.has_full_run(seed)).min_by_key(distance);
         let run = corrected(self.uncut_run(id, seed), similar.map(|it| &it.runs[&seed]));
-        let run = self.with_unaimed_cuts(id, &run).unwrap_or(run);
+        let run = self.with_lost_tails(&run).unwrap_or(run);
         self.trials[id.0].runs.insert(seed, run);
         true
     }

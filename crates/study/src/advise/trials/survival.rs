@@ -1,16 +1,32 @@
 //! The part of the account that is about `--survive link`: which runs have been repeated with which cuts.
 //!
-//! A full set of cuts takes several runs. Every seed of a confirmation gets them all. The search's own seeds
-//! get only those that are most likely to refute a candidate, unless another cut has refuted one there.
+//! The search's own seeds get only the cuts that are most likely to refute a candidate, unless another cut
+//! has refuted one there. Every seed of a confirmation gets a few more. A candidate that has passed all those
+//! gets many further cuts, since a deadlock may need one link at one moment. A share of the budget is kept
+//! for these, so that a late answer is tested as hard as an early one.
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap};
 
 use fabric_explain::Cause;
 use fabric_verdict::advice::{Evaluation, FailingRun};
+use itertools::Itertools;
 
 use super::super::cuts::{Cut, FIRST_CUTS, MAX_CUTS};
 use super::super::goal::shortfall;
-use super::super::lost_tail::{unseen_waits_ns, with_lost_tails};
+use super::super::lost_tail::{can_aim_at_last_packets, with_lost_tails};
 use super::{Trial, TrialId, Trials};
 use crate::{Error, MeasuredRun, SearchRuns};
+
+/// The further cuts take about so many link transmissions together, which is a minute or two of one core.
+const WORK_OF_FURTHER_CUTS: f64 = 1e9;
+
+/// They are at least this many, however long a run is, and take at most this share of the budget.
+const MIN_FURTHER_CUTS: u64 = 8;
+const BUDGET_PER_FURTHER_CUT: u64 = 4;
+
+/// They are run in batches of this many, so that a refuted candidate does not get them all.
+const CUTS_PER_BATCH: usize = 64;
 
 /// With which cuts a trial's run on one seed has been repeated.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -19,7 +35,7 @@ pub(super) enum CutsTried {
     None,
     /// With the [`FIRST_CUTS`].
     First,
-    /// With all that can change its result.
+    /// With all that each seed gets.
     All,
 }
 
@@ -31,11 +47,11 @@ impl Trial {
 }
 
 impl Trials {
-    /// The most cuts that a run is repeated with, going by the runs so far.
-    pub(crate) fn max_cuts(&self) -> u64 {
-        let runs = self.trials.iter().flat_map(|trial| trial.runs.values());
-        let early = runs.map(|run| run.weak_points.iter().filter(|it| it.is_early).count());
-        MAX_CUTS + early.max().unwrap_or(0) as u64
+    /// How many further cuts an answer must pass.
+    pub fn further_cuts(&self) -> u64 {
+        let Some(first) = self.trials.first().filter(|_| self.survives_cuts) else { return 0 };
+        let by_work = (WORK_OF_FURTHER_CUTS / first.candidate.work) as u64;
+        by_work.max(MIN_FURTHER_CUTS).min(self.budget / BUDGET_PER_FURTHER_CUT)
     }
 
     /// Whether the trial `id` passes, but has not had the cuts that this `seed` of the search needs.
@@ -48,12 +64,17 @@ impl Trials {
             }
     }
 
-    /// If the trial `id` must survive a failed link, and no cuts can show what that may cost its
-    /// passing `run`, returns that run with that cost.
-    pub(super) fn with_unaimed_cuts(&self, id: TrialId, run: &MeasuredRun) -> Option<MeasuredRun> {
-        let waits_ns = unseen_waits_ns(run, self[id].candidate.timeouts);
-        (self.survives_cuts && waits_ns != [0.0; 2] && self.goal.evaluate([run]).passes)
-            .then(|| with_lost_tails(run, waits_ns))
+    /// If trials must survive a failed link, and this `run` passes, returns it with the harm of its lost tails.
+    pub(super) fn with_lost_tails(&self, run: &MeasuredRun) -> Option<MeasuredRun> {
+        (self.survives_cuts && self.goal.evaluate([run]).passes).then(|| with_lost_tails(run))
+    }
+
+    /// The cuts on this `seed` that have refuted trials with the hardware of the trial `id`, the latest first.
+    fn refuting_cuts(&self, id: TrialId, seed: u64) -> impl Iterator<Item = Cut> {
+        let purchase = self[id].candidate.purchase();
+        let refuted = self.refuted_by_further_cuts.iter().rev().map(|&it| &self[it]);
+        let alike = refuted.filter(move |it| it.candidate.purchase() == purchase);
+        alike.filter_map(move |it| Some(it.failing_cut.filter(|it| it.0 == seed)?.1))
     }
 
     /// Repeats those of the `results` of the `requests` that pass with their cuts, and puts the worst
@@ -64,53 +85,131 @@ impl Trials {
         requests: &[(TrialId, u64)],
         results: &mut [MeasuredRun],
     ) -> Result<(), Error> {
-        let mut refuted = Vec::new();
+        let (mut failed, mut too_slow) = (Vec::new(), Vec::new());
         for (&(id, seed), run) in requests.iter().zip(&mut *results) {
-            let with_cuts = self.with_unaimed_cuts(id, run);
-            let passes = self.goal.evaluate([with_cuts.as_ref().unwrap_or(run)]).passes;
-            let tried =
-                if with_cuts.is_some() && !passes { CutsTried::All } else { CutsTried::None };
-            if let Some(with_cuts) = with_cuts {
-                *run = with_cuts;
+            let mut tried = CutsTried::None;
+            match self.with_lost_tails(run) {
+                Some(harmed) => {
+                    if !self.goal.evaluate([&harmed]).passes {
+                        tried = CutsTried::All;
+                        too_slow.push(id);
+                    }
+                    *run = harmed;
+                }
+                None => failed.push(id),
             }
             self.trials[id.0].cuts.insert(seed, tried);
-            refuted.extend((!passes).then_some(id));
         }
-        let (mut positions, mut jobs) = (Vec::new(), Vec::new());
+        let (mut positions, mut cuts, mut shown) = (Vec::new(), Vec::new(), Vec::new());
         for (position, (&(id, seed), run)) in requests.iter().zip(&*results).enumerate() {
-            if refuted.contains(&id) || self[id].estimated_seed == Some(seed) {
+            if failed.contains(&id) || self[id].estimated_seed == Some(seed) {
                 continue;
             }
             let fabric = &self[id].candidate.fabric(seed)?;
-            let mut cuts = Cut::during(run, fabric);
-            cuts.extend(Cut::from_start(run, fabric));
-            let mut tried = CutsTried::All;
+            let own = self.refuting_cuts(id, seed).take(1).chain(Cut::during(run, fabric));
+            let mut own = Vec::from_iter(own.unique().take(MAX_CUTS as usize - 1));
+            own.extend(Cut::from_start(run, fabric));
             let needs_all =
                 !self.search_seeds.contains(&seed) || self.seeds_with_all_cuts.contains(&seed);
-            if !needs_all && cuts.len() > FIRST_CUTS {
-                cuts.truncate(FIRST_CUTS);
-                tried = CutsTried::First;
+            if too_slow.contains(&id) {
+                // The trial has failed, but only a simulated cut gives the user a run to look at.
+                let is_failure = self[id].cuts[&seed] == CutsTried::All;
+                if !is_failure || !can_aim_at_last_packets(run) || shown.contains(&id) {
+                    continue;
+                }
+                shown.push(id);
+                own = Vec::from_iter(Cut::during(run, fabric).into_iter().take(1));
+            } else if needs_all || own.len() <= FIRST_CUTS {
+                self.trials[id.0].cuts.insert(seed, CutsTried::All);
+            } else {
+                own.truncate(FIRST_CUTS);
+                self.trials[id.0].cuts.insert(seed, CutsTried::First);
             }
-            self.trials[id.0].cuts.insert(seed, tried);
-            for (number, cut) in cuts.into_iter().enumerate() {
-                let job = cut.added_to(self.job(id, seed), fabric).map_err(cannot_cut)?;
-                positions.push((position, number, cut));
-                jobs.push((self[id].candidate.overrides_and("stress", cut.in_words(fabric)), job));
-            }
+            positions.extend((0..own.len()).map(|number| (position, number)));
+            cuts.extend(own.into_iter().map(|cut| (id, seed, cut)));
         }
         search_runs.announce("cutting links in the runs that passed".to_owned());
-        for ((position, number, cut), run) in
-            positions.into_iter().zip(self.run_jobs(search_runs, jobs)?)
+        for ((position, number), run) in
+            positions.into_iter().zip(self.run_cuts(search_runs, &cuts)?)
         {
-            let (id, seed) = requests[position];
             let passes = |run| self.goal.evaluate([run]).passes;
-            if passes(&results[position]) && !passes(&run) {
-                self.seeds_with_all_cuts.extend((number >= FIRST_CUTS).then_some(seed));
-                self.trials[id.0].failing_cut.get_or_insert((seed, cut));
+            if number >= FIRST_CUTS && passes(&results[position]) && !passes(&run) {
+                self.seeds_with_all_cuts.insert(requests[position].1);
             }
-            results[position] = self.goal.worst_of(&[&results[position], &run]);
+            results[position] = self.goal.worst_of(&[&run, &results[position]]);
         }
         Ok(())
+    }
+
+    /// Gives the trial `id`, which has passed on all its seeds, its further cuts, until one refutes it. Returns
+    /// whether the budget allowed that.
+    pub fn cut_further(
+        &mut self,
+        search_runs: &mut SearchRuns<'_>,
+        id: TrialId,
+    ) -> Result<bool, Error> {
+        let wanted = self.further_cuts() as usize;
+        if wanted == 0 {
+            return Ok(true);
+        }
+        let mut cuts = Vec::new();
+        for &seed in self[id].runs.keys() {
+            let (run, fabric) = (self.uncut_run(id, seed), &self[id].candidate.fabric(seed)?);
+            let known = self.refuting_cuts(id, seed).map(|cut| (0, cut));
+            let own = known.chain((1..).zip(Cut::all_during(run, fabric))).unique_by(|it| it.1);
+            let new = own.filter(|&(_, cut)| !self[id].tried_cuts.contains(&(seed, cut)));
+            cuts.extend(new.map(|(place, cut)| (place, (id, seed, cut))));
+        }
+        // The seeds take turns.
+        cuts.sort_by_key(|&(place, _)| place);
+        let cuts = Vec::from_iter(cuts.into_iter().map(|(_, cut)| cut).take(wanted));
+        if cuts.len() as u64 > self.remaining_runs() {
+            return Ok(false);
+        }
+        for batch in cuts.chunks(CUTS_PER_BATCH) {
+            search_runs.announce("cutting other links, at other moments".to_owned());
+            let mut worst = BTreeMap::new();
+            for (&(_, seed, _), run) in batch.iter().zip(self.run_cuts(search_runs, batch)?) {
+                let so_far = worst.entry(seed).or_insert_with(|| self[id].runs[&seed].clone());
+                *so_far = self.goal.worst_of(&[so_far, &run]);
+            }
+            let results = worst.into_iter().map(|(seed, run)| ((id, seed), run));
+            self.note_results(results.collect(), self[id].after_runs);
+            if !self[id].passes() {
+                self.refuted_by_further_cuts.push(id);
+                break;
+            }
+        }
+        Ok(true)
+    }
+
+    /// Repeats the run of each trial and seed with its cut, as one batch.
+    fn run_cuts(
+        &mut self,
+        search_runs: &mut SearchRuns<'_>,
+        cuts: &[(TrialId, u64, Cut)],
+    ) -> Result<Vec<MeasuredRun>, Error> {
+        let (mut jobs, mut fabrics) = (Vec::new(), HashMap::new());
+        for &(id, seed, cut) in cuts {
+            // No seed changes the links, so one fabric serves for all.
+            let fabric = match fabrics.entry(id) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(new) => new.insert(self[id].candidate.fabric(seed)?),
+            };
+            let job = cut.added_to(self.job(id, seed), fabric).map_err(cannot_cut)?;
+            jobs.push((self[id].candidate.overrides_and("stress", cut.in_words(fabric)), job));
+        }
+        let runs = self.run_jobs(search_runs, jobs)?;
+        for (&(id, seed, cut), run) in cuts.iter().zip(&runs) {
+            let trial = &mut self.trials[id.0];
+            if !trial.tried_cuts.contains(&(seed, cut)) {
+                trial.tried_cuts.push((seed, cut));
+            }
+            if !self.goal.evaluate([run]).passes {
+                trial.failing_cut.get_or_insert((seed, cut));
+            }
+        }
+        Ok(runs)
     }
 
     /// Returns a run of the trial `id` that did not pass. There is none if only an added timeout fails it.

@@ -2,6 +2,7 @@
 //! makes a lossless load lossy.
 
 mod balancing;
+mod odd_switches;
 mod parameters;
 mod placement;
 mod priorities;
@@ -10,6 +11,7 @@ mod transport;
 
 pub(super) use balancing::with_what_it_needs;
 pub(super) use placement::{other_placement_keys, other_placements};
+pub(super) use transport::uses_nccl;
 
 use super::Change;
 use super::baseline::Baseline;
@@ -21,6 +23,7 @@ use crate::Axis;
 /// Returns every change that may suit this scenario. The caller leaves out those that cannot be run.
 pub(super) fn changes(baseline: &Baseline) -> Vec<Change> {
     let offers = [
+        odd_switches::changes,
         parameters::changes,
         thresholds::changes,
         transport::changes,

@@ -42,7 +42,7 @@ fn qps(baseline: &Baseline) -> Vec<Change> {
     QP_COUNTS.into_iter().filter(|&count| count != present).map(change).collect()
 }
 
-fn uses_nccl(baseline: &Baseline) -> bool {
+pub(in crate::changes) fn uses_nccl(baseline: &Baseline) -> bool {
     let loads = &baseline.experiment.fabric.loads;
     let mut launches = loads.iter().flat_map(|load| load.launches(0));
     launches.any(|launch| launch.plan.protocol().is_some())
@@ -134,7 +134,13 @@ fn recovery(baseline: &Baseline) -> Vec<Change> {
         return Vec::new();
     }
     let mut changes = Vec::new();
-    let of_jobs = settings.nccl.rto.filter(|_| uses_nccl(baseline));
+    // If jobs share `nic.rto`, rounding gives them a timeout whose few retries last as long, which is far longer.
+    let of_jobs = uses_nccl(baseline).then(|| settings.job_timers().rto);
+    if let Some(timeout) = of_jobs.filter(|_| !settings.job_timers().counts_tries) {
+        let title =
+            format!("a retransmission timeout of {timeout} for NCCL too, with its few retries");
+        changes.push(Change { title, step: 0, ..setting(&Remedy::Recovery, "nccl.rto", timeout) });
+    }
     for (step, exponent) in (1..).zip(TIMEOUT_EXPONENTS) {
         let timeout = Duration::from_picos(4_096_000 << exponent);
         if timeout < of_jobs.unwrap_or_default().max(settings.nic.rto) {
