@@ -1,6 +1,7 @@
 //! `advise` on planted problems whose cheapest cure is known.
 
 mod choices;
+mod every_cut;
 mod screening;
 mod survival;
 

@@ -47,3 +47,61 @@ fn the_manual_shows_the_answer_that_its_example_gives() {
     // The first three lines have the headline and the change.
     assert!(printed.lines().take(3).eq(shown.lines().take(3)), "{printed}");
 }
+
+#[test]
+fn a_switch_that_differs_is_made_like_the_others() {
+    let incast = "schemes = ['dcqcn']\ntopology = { kind = 'clos', leaves = 2, hosts_per_leaf = 4, spines = 2 }\n\
+                  reads = [{ servers = '1-3', clients = '0', bytes = '12MiB' }]\nrequirements.pause_frames = 0\n";
+    for (own, more, cure) in [
+        ("ecn.enabled = false", "", "ecn.enabled=true"),
+        ("ecn.enabled = false", "requirements.peak_queue = '3MB'", "ecn.enabled=true"),
+        ("xoff = '100kB'", "", "xoff=none"),
+    ] {
+        let test_dir =
+            TestDir::with_scenario(&format!("{incast}{more}\nswitch.named.leaf-0.{own}"));
+        let (advice, ended) = advise(&test_dir, "--fresh-seeds 2 --budget 100");
+        assert_eq!(advice["outcome"], "meets", "{}", ended.stdout);
+        assert_eq!(sets(&advice), [format!("switch.named.leaf-0.{cure}")], "{}", ended.stdout);
+    }
+}
+
+#[test]
+fn jobs_can_keep_the_short_timeout_that_the_scenario_gives_to_all_qps() {
+    for flags in ["", "--pin nic.rto"] {
+        let test_dir = TestDir::with_scenario(
+            "schemes = ['dcqcn']\ntopology = { kind = 'clos', leaves = 2, hosts_per_leaf = 4, spines = 2, loss = 0.001 }\n\
+             training = [{ ranks = 8, collective = 'all-to-all', bytes = '4MiB', iterations = 2 }]\n\
+             requirements.bus_bandwidth = 'over 1GB/s'\nnic.rto = '262144ns'",
+        );
+        let (advice, ended) = advise(&test_dir, &format!("--budget 100 --fresh-seeds 5 {flags}"));
+        assert_eq!(advice["outcome"], "meets", "{}", ended.stdout);
+        assert_eq!(advice["best"]["hardware"]["availability"], "standard", "{}", ended.stdout);
+        assert!(sets(&advice).len() <= if flags.is_empty() { 2 } else { 0 }, "{}", ended.stdout);
+    }
+}
+
+#[test]
+fn an_answer_is_also_run_without_fast_cnp_and_without_spraying() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']\ntopology = { kind = 'clos', leaves = 2, hosts_per_leaf = 8, spines = 2, delay = '10us' }\n\
+         switch = { buffer = '64MB', fast_cnp.enabled = true }\nrequirements.peak_queue = 'under 4MB'\n\
+         reads = [{ servers = '8-11', clients = '0', bytes = '8MiB' }]",
+    );
+    let (_, ended) = advise(&test_dir, "--fresh-seeds 3");
+    ended.prints("with switch.fast_cnp.enabled unset it does not pass");
+
+    let sprayed = "routing.balance = 'spray'\nnic.recovery = 'selective-repeat'";
+    let scenario = COLLISIONS.replace("4GB/s", "6GB/s") + sprayed;
+    let (_, ended) = advise(&TestDir::with_scenario(&scenario), "--fresh-seeds 2");
+    ended.prints("with routing.balance unset it does not pass");
+}
+
+#[test]
+fn an_answer_on_fewer_seeds_than_promised_says_so() {
+    let scenario = SLOW_READ.replace("100us", "1ms");
+    let (advice, ended) = advise(&TestDir::with_scenario(&scenario), "--budget 12");
+    let count = super::seeds(&advice["best"]["confirmation"]).len();
+    ended.prints(&format!("allowed only {count} of the 20 fresh seeds"));
+    let (_, ended) = advise(&TestDir::with_scenario(&scenario), "");
+    assert!(!ended.stdout.contains("allowed only"), "{}", ended.stdout);
+}

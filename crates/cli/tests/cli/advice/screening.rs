@@ -132,3 +132,15 @@ fn a_small_scenario_that_the_fluid_engine_refuses_is_searched_with_packets() {
     assert_eq!(advice["outcome"], "meets");
     assert!(stored(&test_dir).iter().all(|run| run["summary"]["engine"] != "fluid"));
 }
+
+#[test]
+fn a_run_whose_acks_are_held_up_is_not_stopped_while_its_data_arrives_on_time() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['pfc-only']\ntopology = { kind = 'star', hosts = 20 }\n\
+         switch = { xoff = '400kB', xon_offset = '300kB' }\nrequirements.collective_time = 'under 800us'\n\
+         training = [{ ranks = '0,1', collective = 'broadcast', bytes = '8MiB' }]\n\
+         reads = [{ servers = '1-18', clients = '19', bytes = '1MB', start = '200us' }]",
+    );
+    let stopping = run(&test_dir, "--threads 1 --require --set stop_at_miss=true", 0);
+    assert_eq!(stopping["summary"]["status"], "finished");
+}
