@@ -89,7 +89,7 @@ pub struct SizedScheme {
     /// The most messages that it leaves undelivered on a seed with that size, beyond what a requirement
     /// allows for.
     undelivered: u64,
-    /// Whether the lossless watchdog acted with that size, on the searched seeds.
+    /// Whether the lossless watchdog acted with that size, on any seed.
     has_watchdog_acted: bool,
     /// Whether a lossless queue reached `switch.queue_limit` with that size, on any seed.
     has_reached_queue_limit: bool,
@@ -193,7 +193,6 @@ impl Sizer {
                 let trial = ladder.trial(&mut trials, size);
                 trial.is_ok_and(|id| trials[id].was_stopped_by_until())
             });
-            let runs = answer.and_then(|id| trials[id].runs_on(seeds.clone())).unwrap_or_default();
             schemes.push(SizedScheme {
                 has_stopped_runs,
                 beyond_chip: answer
@@ -208,9 +207,9 @@ impl Sizer {
                 undelivered: answer
                     .filter(|&id| trials[id].losses.values().any(|&lost| lost > 0))
                     .map_or(0, |id| trials[id].most_undelivered()),
-                has_watchdog_acted: runs
-                    .iter()
-                    .any(|run| run.result().watchdog.lossless_count() > 0),
+                has_watchdog_acted: answer.is_some_and(|id| {
+                    trials[id].runs.values().any(|run| run.result().watchdog.lossless_count() > 0)
+                }),
                 has_reached_queue_limit: answer.is_some_and(|id| {
                     trials[id].runs.values().any(|run| run.lossless_queues_at_limit > 0)
                 }),

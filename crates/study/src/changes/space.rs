@@ -101,6 +101,10 @@ fn ecn_axes(fabric: &Fabric) -> Vec<Axis> {
     let axis =
         |key: String, values: &str| Axis { key, values: values.parse().expect("it is sound") };
     let speeds = fabric.ecn.by_rate();
+    // No switch accepts a threshold that is larger than its buffer.
+    let switch = &fabric.settings.switch;
+    let buffers = switch.own_tables().filter_map(|it| it.settings.buffer);
+    let buffer = buffers.fold(switch.buffer, Bytes::min);
     let mut axes = Vec::new();
     for &PortEcn { rate, .. } in speeds {
         let table = if speeds.len() == 1 {
@@ -112,8 +116,9 @@ fn ecn_axes(fabric: &Fabric) -> Vec<Axis> {
         let limit = fabric.settings.switch.queue_limit.unwrap_or(Bytes::MAX_INPUT);
         let highest_kmin = limit.scaled(MAX_SHARE_OF_QUEUE_LIMIT);
         // A low limit moves both ranges down, so that they keep their widths and their overlap.
-        let factor =
-            speed.min(highest_kmin.as_f64() / KMIN_RANGE[1].as_f64()).max(MIN_RANGE_FACTOR);
+        let factor = (speed.min(highest_kmin.as_f64() / KMIN_RANGE[1].as_f64()))
+            .min(buffer.as_f64() / KMAX_RANGE[1].as_f64())
+            .max(MIN_RANGE_FACTOR);
         for (key, range) in [("kmin", KMIN_RANGE), ("kmax", KMAX_RANGE)] {
             let [low, high] = range.map(|depth| Bytes((depth.as_f64() * factor).round() as u64));
             axes.push(axis(format!("{table}.{key}"), &format!("{low}..{high}:log")));
@@ -188,6 +193,12 @@ mod tests {
         }
         let limited = ends(&["topology.rate=400Gbps", "switch.queue_limit=2MB"], &[]);
         assert!(limited.contains(&"set.switch.ecn.kmin=18kB..1.8MB".to_owned()), "{limited:?}");
+    }
+
+    #[test]
+    fn no_threshold_is_deeper_than_the_buffer() {
+        let small = ends(&["switch.buffer=3MB", "switch.queue_limit=none"], &[]);
+        assert!(small.contains(&"set.switch.ecn.kmax=15kB..3MB".to_owned()), "{small:?}");
     }
 
     #[test]

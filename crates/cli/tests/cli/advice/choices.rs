@@ -105,3 +105,19 @@ fn an_answer_on_fewer_seeds_than_promised_says_so() {
     let (_, ended) = advise(&TestDir::with_scenario(&scenario), "");
     assert!(!ended.stdout.contains("allowed only"), "{}", ended.stdout);
 }
+
+#[test]
+fn a_buffer_search_says_so_if_the_lossless_watchdog_acted_only_on_a_fresh_seed() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['pfc-only']\ntopology = { kind = 'star', hosts = 6 }\nwatchdog.bound = '1ms'\n\
+         reads = [{ servers = '1-2', clients = '0', bytes = '1MiB' }]\n\
+         random_faults = [{ count = 1, kinds = ['pause_storm'], within = '100us', longest = '3ms' }]",
+    );
+    // The storm of seed 6 holds up the read, and those of seeds 4 and 5 do not.
+    let has_acted = |seed| {
+        let command =
+            format!("buffer scenario.toml --seed {seed} --seeds 1 --fresh-seeds 1 --threads 2");
+        test_dir.call(&command).exits(0).stdout.contains("the lossless watchdog acted")
+    };
+    assert_eq!([4, 5].map(has_acted), [false, true]);
+}
