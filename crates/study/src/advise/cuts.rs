@@ -71,6 +71,12 @@ impl Cut {
         Some(Self { ends: [NodeId(node), peer], number, at_ns, is_known: false })
     }
 
+    /// The same cut, earlier or later by a drawn time from that of one packet to that of a deep queue.
+    pub fn moved(self, random: &mut fastrand::Rng) -> Self {
+        let most_ns = 256 << random.u32(..8);
+        Self { at_ns: self.at_ns.saturating_add_signed(random.i64(-most_ns..=most_ns)), ..self }
+    }
+
     /// "leaf-1 to spine-0".
     pub fn ends_in_words(self, fabric: &Fabric) -> String {
         let [a, b] = self.ends.map(|node| fabric.topology.name(node));

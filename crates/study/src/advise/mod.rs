@@ -88,7 +88,7 @@ impl Advising {
     pub const BUDGET: u64 = 400;
 
     /// A budget that suits [`Self::survive_link`], and the command's default with that.
-    pub const BUDGET_TO_SURVIVE: u64 = 1200;
+    pub const BUDGET_TO_SURVIVE: u64 = 2000;
 }
 
 impl Default for Advising {

@@ -23,7 +23,7 @@ pub struct Args {
     #[arg(long = "pin", value_name = "KEY", value_delimiter = ',')]
     pins: Vec<String>,
     /// The most runs, those that confirm the answer included. With 0 it only checks whether a bound
-    /// makes a requirement impossible (default: 400, or 1200 with --survive)
+    /// makes a requirement impossible (default: 400, or 2000 with --survive)
     #[arg(long, value_name = "RUNS", value_parser = clap::value_parser!(u64).range(0..=100_000))]
     budget: Option<u64>,
     /// A failure with which the answer must pass too, at the worst place and time that is found

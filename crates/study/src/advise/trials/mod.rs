@@ -1,5 +1,6 @@
 //! Every candidate of a search with its runs, and the account of the budget.
 
+mod further_cuts;
 mod survival;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};

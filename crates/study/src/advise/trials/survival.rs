@@ -2,11 +2,10 @@
 //!
 //! The search's own seeds get only the cuts that are most likely to refute a candidate, unless another cut
 //! has refuted one there. Every seed of a confirmation gets a few more. A candidate that has passed all those
-//! gets many further cuts, since a deadlock may need one link at one moment. A share of the budget is kept
-//! for these, so that a late answer is tested as hard as an early one.
+//! gets its `further_cuts`.
 
+use std::collections::HashMap;
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, HashMap};
 
 use fabric_explain::Cause;
 use fabric_verdict::advice::{Evaluation, FailingRun};
@@ -17,16 +16,6 @@ use super::super::goal::shortfall;
 use super::super::lost_tail::{can_aim_at_last_packets, with_lost_tails};
 use super::{Trial, TrialId, Trials};
 use crate::{Error, MeasuredRun, SearchRuns};
-
-/// The further cuts take about so many link transmissions together, which is a minute or two of one core.
-const WORK_OF_FURTHER_CUTS: f64 = 1e9;
-
-/// They are at least this many, however long a run is, and take at most this share of the budget.
-const MIN_FURTHER_CUTS: u64 = 8;
-const BUDGET_PER_FURTHER_CUT: u64 = 4;
-
-/// They are run in batches of this many, so that a refuted candidate does not get them all.
-const CUTS_PER_BATCH: usize = 64;
 
 /// With which cuts a trial's run on one seed has been repeated.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,13 +36,6 @@ impl Trial {
 }
 
 impl Trials {
-    /// How many further cuts an answer must pass.
-    pub fn further_cuts(&self) -> u64 {
-        let Some(first) = self.trials.first().filter(|_| self.survives_cuts) else { return 0 };
-        let by_work = (WORK_OF_FURTHER_CUTS / first.candidate.work) as u64;
-        by_work.max(MIN_FURTHER_CUTS).min(self.budget / BUDGET_PER_FURTHER_CUT)
-    }
-
     /// Whether the trial `id` passes, but has not had the cuts that this `seed` of the search needs.
     pub(super) fn lacks_cuts(&self, id: TrialId, seed: u64) -> bool {
         self[id].passes()
@@ -70,7 +52,7 @@ impl Trials {
     }
 
     /// The cuts on this `seed` that have refuted trials with the hardware of the trial `id`, the latest first.
-    fn refuting_cuts(&self, id: TrialId, seed: u64) -> impl Iterator<Item = Cut> {
+    pub(super) fn refuting_cuts(&self, id: TrialId, seed: u64) -> impl Iterator<Item = Cut> {
         let purchase = self[id].candidate.purchase();
         let refuted = self.refuted_by_further_cuts.iter().rev().map(|&it| &self[it]);
         let alike = refuted.filter(move |it| it.candidate.purchase() == purchase);
@@ -141,50 +123,8 @@ impl Trials {
         Ok(())
     }
 
-    /// Gives the trial `id`, which has passed on all its seeds, its further cuts, until one refutes it. Returns
-    /// whether the budget allowed that.
-    pub fn cut_further(
-        &mut self,
-        search_runs: &mut SearchRuns<'_>,
-        id: TrialId,
-    ) -> Result<bool, Error> {
-        let wanted = self.further_cuts() as usize;
-        if wanted == 0 {
-            return Ok(true);
-        }
-        let mut cuts = Vec::new();
-        for &seed in self[id].runs.keys() {
-            let (run, fabric) = (self.uncut_run(id, seed), &self[id].candidate.fabric(seed)?);
-            let known = self.refuting_cuts(id, seed).map(|cut| (0, cut));
-            let own = known.chain((1..).zip(Cut::all_during(run, fabric))).unique_by(|it| it.1);
-            let new = own.filter(|&(_, cut)| !self[id].tried_cuts.contains(&(seed, cut)));
-            cuts.extend(new.map(|(place, cut)| (place, (id, seed, cut))));
-        }
-        // The seeds take turns.
-        cuts.sort_by_key(|&(place, _)| place);
-        let cuts = Vec::from_iter(cuts.into_iter().map(|(_, cut)| cut).take(wanted));
-        if cuts.len() as u64 > self.remaining_runs() {
-            return Ok(false);
-        }
-        for batch in cuts.chunks(CUTS_PER_BATCH) {
-            search_runs.announce("cutting other links, at other moments".to_owned());
-            let mut worst = BTreeMap::new();
-            for (&(_, seed, _), run) in batch.iter().zip(self.run_cuts(search_runs, batch)?) {
-                let so_far = worst.entry(seed).or_insert_with(|| self[id].runs[&seed].clone());
-                *so_far = self.goal.worst_of(&[so_far, &run]);
-            }
-            let results = worst.into_iter().map(|(seed, run)| ((id, seed), run));
-            self.note_results(results.collect(), self[id].after_runs);
-            if !self[id].passes() {
-                self.refuted_by_further_cuts.push(id);
-                break;
-            }
-        }
-        Ok(true)
-    }
-
     /// Repeats the run of each trial and seed with its cut, as one batch.
-    fn run_cuts(
+    pub(super) fn run_cuts(
         &mut self,
         search_runs: &mut SearchRuns<'_>,
         cuts: &[(TrialId, u64, Cut)],
