@@ -24,7 +24,7 @@ I drew 30 scenarios on a Clos of 12 hosts, from seven loads, 15 metrics, three s
 |---|--:|--:|--:|--:|--:|
 | 265ee6e6 | 26 | 4 | 11 | 27 | 86, 162 |
 | Steps 1 to 5 without close cuts, budget 1,200 | 25 | 0 | 0 | 1.06 | 443, 1,178 |
-FINAL_ROW
+| Steps 1 to 5, budget 2,000 | 25 | 0 | 1 | 1.10 | 443, 1,275 |
 
 `no_cut_of_any_link_breaks_an_answer_on_drawn_scenarios` does the same on eight scenarios, and `SURVIVAL_SEEDS` draws more. The six scripts of the check pass.
 
