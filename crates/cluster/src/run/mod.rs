@@ -513,7 +513,7 @@ impl RunResult {
         if apart.is_some() {
             (measured.metrics, measured.sources, measured.diagnoses) = Default::default();
             (measured.requirements, measured.certain_misses) = Default::default();
-            (measured.weak_points, measured.local_loads) = Default::default();
+            (measured.weak_points, measured.lost_tails) = Default::default();
             measured.summary = with_outline_of(&measured.summary, Summary::default());
         }
         (Self { figures: apart.as_deref().map(Hash::of), ..self }, apart)
