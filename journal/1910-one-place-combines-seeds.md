@@ -26,3 +26,8 @@ Estimates never give a sure lead by their count, since they cannot tell whether 
 ## What it costs
 
 Nothing that was measured. The tests of the verdict's error rates and of the ranking pass unchanged.
+
+## The guard across interfaces
+
+`marks_agree` draws a scenario with faults, an engine, a number of seeds, and limits near the figures. It demands the same marks of `run`, `report`, both sides of `compare`, a sweep's verdicts and table, and the pages.
+Its first form also gave the estimates freezes and pause storms, which they refuse by name, so five of its twenty cases had no marks to compare. Estimates now get isolations and crashes in their place. Python shows the command's own verdict, and is not drawn.

@@ -94,6 +94,9 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1442 [1442: A host that is slower than its links](1442-a-host-that-is-slower-than-its-links.md)
 - 1443 [1443: A storm of one priority, the action `forward`, and reads among all hosts](1443-a-storm-of-one-priority-and-the-action-forward.md)
 - 1470 [New hardware and odd devices, tried as a new user would](1470-new-hardware-and-odd-devices-tried-as-a-new-user-would.md)
+- 1790 [1790: One source of what links and hosts can carry](1790-one-source-of-what-links-and-hosts-carry.md)
+- 1791 [1791: The copies that test a cycle are built from the faults so far](1791-copies-from-the-faults-so-far.md)
+- 1792 [1792: SONiC's watchdog differs by chip](1792-sonics-watchdog-by-chip.md)
 
 ## The packet engine, commands and run folders
 
@@ -287,6 +290,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1242 [Whether a change exceeds the noise](1242-before-and-after.md)
 - 1910 [One place combines seeds](1910-one-place-combines-seeds.md)
 - 1911 [Causes, load by load](1911-causes-load-by-load.md)
+- 1912 [Leads on answers, clients and pages](1912-leads-on-answers.md)
 
 ## Sweeps, searches and advice
 
@@ -389,6 +393,12 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1401 [Workers analyse their runs](1401-workers-analyse-their-runs.md)
 - 1402 [Five hundred machines](1402-five-hundred-machines.md)
 - 1475 [An outside check of spans, the cluster and the live fabric](1475-outside-check-of-spans-and-the-cluster.md)
+- 1700 [Copies, whatever becomes of a server](1700-copies-whatever-becomes-of-a-server.md)
+- 1701 [A plain copy of a running store](1701-a-plain-copy-of-a-running-store.md)
+- 1702 [Shutting out a server or a token](1702-shutting-out-a-server-or-a-token.md)
+- 1703 [Three rules for upgrades](1703-three-rules-for-upgrades.md)
+- 1704 [A deletion that no disk can order](1704-a-deletion-that-no-disk-can-order.md)
+- 1705 [Suspected losses, on real servers](1705-suspected-losses-on-real-servers.md)
 
 ## The live fabric
 

@@ -90,6 +90,23 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [Under `credit` and `rccc`, a reply moved the grants of another QP](a-reply-moves-the-grants-of-another-qp.md)
 - [Incasts whose receiver and senders were both drawn from all hosts were refused](incasts-among-all-hosts-are-refused.md)
 - [Under CBFC, a fabric that was mostly paused had no pause frames](credits-pause-a-port-without-a-pause-frame.md)
+- [A `slow_sender` that never began changed a run that sprays](a-slow-sender-that-never-begins-changes-a-sprayed-run.md)
+- [Under CBFC, waits after small frames did not count as time paused](cbfc-does-not-count-waits-after-small-frames.md)
+- [Under CBFC, a wait for lost credits was called a deadlock](cbfc-wait-for-lost-credits-is-called-a-deadlock.md)
+- [`doca-rtt` collapsed in silence once `max_rtt` was raised](doca-rtt-collapses-in-silence-once-max-rtt-is-raised.md)
+- [The dropping watchdog discarded what a Spectrum forwards](dropping-watchdog-discards-what-a-spectrum-forwards.md)
+- [A finished run under CBFC overran the bound on pauses](finished-cbfc-run-overruns-the-pause-bound.md)
+- [The forwarding watchdog still paused its peer](forwarding-watchdog-still-pauses-its-peer.md)
+- [A GOAL schedule computed on a crashed or frozen host](goal-schedule-computes-on-a-crashed-or-frozen-host.md)
+- [Grants ignored the fault `slow_receiver`](grants-ignore-the-fault-slow-receiver.md)
+- [A later fault of a host crashed the test of deadlocks](later-fault-of-a-host-crashes-the-test-of-deadlocks.md)
+- [A NIC's credits followed the cells of no switch](nic-credits-follow-the-cells-of-no-switch.md)
+- [A NIC cut its switch off under SONiC's watchdog](nic-cuts-its-switch-off-under-sonics-watchdog.md)
+- [Slowdown left out the PCIe rate](slowdown-leaves-out-the-pcie-rate.md)
+- [Swift took hundreds of times too long at a slow receiver](swift-takes-hundreds-of-times-too-long-at-a-slow-receiver.md)
+- [The tuner counted one step for a broadcast between servers](tuner-counts-one-step-for-a-broadcast.md)
+- [`until` called a run with every message acknowledged incomplete](until-calls-a-run-with-every-message-acknowledged-incomplete.md)
+- [The watchdog made the deadlock that failed the scheme](watchdog-makes-the-deadlock-that-fails-the-scheme.md)
 
 ## The packet engine, commands and run folders
 
@@ -982,6 +999,37 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [`cluster status` ignored `FABRIC_BENCH_CLUSTER`](cluster-status-ignores-the-variable.md)
 - [One full server left the workers that call it idle](one-full-server-leaves-a-worker-idle.md)
 - [A fetch failed if its server dropped a spare copy at that moment](fetch-fails-while-a-server-drops-a-spare-copy.md)
+- [An added server counted as another machine if the names looked like UUIDs](added-server-counts-as-another-machine-if-the-names-look-like-uuids.md)
+- [A backup of running servers lacked old results](backup-of-running-servers-lacks-old-results.md)
+- [Repeating an earlier release's sweep dropped its table](changelogs-step-for-a-sweeps-page-simulates-all-again-and-drops-its-table.md)
+- [Commands sent the token to a removed server's certificate](commands-send-the-token-to-a-removed-servers-certificate.md)
+- [A copied file made one machine count as two](copied-file-makes-one-machine-count-as-two.md)
+- [A deleted run is served again after a rescue](deleted-run-is-served-again-after-a-rescue.md)
+- [An earlier release's designs could be neither finished nor judged again](earlier-releases-designs-can-be-neither-finished-nor-judged-again.md)
+- [`runs fetch` took another save of a run for the one that was asked for](fetch-takes-another-save-of-the-run-for-the-one-asked-for.md)
+- [A dead server's files were never copied again](files-of-a-dead-server-are-never-copied-again.md)
+- [The files of a result that was never committed could never be deleted](files-of-a-result-that-was-never-committed-can-never-be-deleted.md)
+- [A full server stayed out for good, although every run was deleted](full-server-stays-out-for-good-although-every-run-is-deleted.md)
+- [The hand-over key was readable by other users](hand-over-key-is-readable-by-other-users.md)
+- [`init --force` could not begin a cluster that had replaced a server](init-force-cannot-begin-a-cluster-that-has-replaced-a-server.md)
+- [New keys left a permit with which `init` began an empty cluster](new-keys-leave-a-permit-with-which-init-begins-an-empty-cluster.md)
+- [An old `cluster.toml` could not fetch once its servers were full](old-cluster-file-cannot-fetch-once-its-servers-are-full.md)
+- [One server with the old token ended workers and commands](one-server-with-the-old-token-ends-workers-and-commands.md)
+- [Records used up the reserve of full stores, and then nothing could be deleted](records-use-up-full-stores-reserve-and-then-nothing-can-be-deleted.md)
+- [A refused fetch left other runs in the folder, and removed its verdict](refused-fetch-leaves-other-runs-in-the-folder-and-removes-its-verdict.md)
+- [A removed server's certificate kept its connections to etcd](removed-servers-certificate-keeps-its-connections-to-etcd.md)
+- [A removed server's file still opened the team's etcd](removed-servers-file-still-opens-the-teams-etcd.md)
+- [A copy of a server's file could fetch a key that outlasted its removal](removing-a-server-does-not-shut-out-a-copy-of-its-file.md)
+- [Restored servers with read-only files denied an added server's results](restored-servers-with-read-only-files-deny-the-added-servers-results.md)
+- [No program could fetch a result without tables after an upgrade](results-without-tables-are-out-of-reach-after-an-upgrade.md)
+- [`--resume` went to an older folder once one was deleted](resume-goes-to-an-older-folder-once-one-was-deleted.md)
+- [`run --resume DIR` never finished an earlier release's folder](resuming-an-earlier-releases-folder-says-its-finished-runs-did-not-finish.md)
+- [`save` left out linked results and those without tables in silence](save-leaves-out-linked-and-tableless-results-in-silence.md)
+- [A server with its old file gave results to the old token](server-with-its-old-file-gives-results-to-the-old-token.md)
+- [Stores that were not mounted served the ledger from before an upgrade](stores-that-are-not-mounted-serve-the-ledger-from-before-an-upgrade.md)
+- [A sweep that waited through an upgrade ran twice, with two answers](sweep-that-waits-through-an-upgrade-runs-twice-with-two-answers.md)
+- [`sweeps attach` gave an earlier estimate a sure and wrong pass](sweeps-attach-gives-an-earlier-estimate-a-sure-and-wrong-pass.md)
+- [Replacing servers with empty ones during an upgrade lost results](upgrade-by-replacing-servers-one-at-a-time-loses-results.md)
 
 ## The live fabric
 

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Bound, Cause, Diagnosis, OverSeeds, RequirementStatus, RunResult, ShownFigure, is_estimate,
+    with_sign,
 };
 
 /// One scheme against one requirement. Its worst seed decides, since nobody gets to choose the
@@ -194,7 +195,7 @@ impl Assessment {
             let words = if self.is_judged() { "could not be measured" } else { "no run ended" };
             return words.to_owned();
         };
-        let mut text = show(metric.unit(), worst);
+        let mut text = with_sign(show(metric.unit(), worst), is_estimate(&self.source));
         if let Some(margin) = self.margin_in_words() {
             text += &format!(", {margin}");
         }

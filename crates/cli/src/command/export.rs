@@ -212,7 +212,7 @@ fn nccl_tests(run: &Run) -> Outcome {
     let fabric = fabric_measure::Setup::of(run).ok().map(|setup| setup.fabric);
     let measure = |all: Tables| Traffic::of(&run.summary, &all, fabric.as_ref());
     let traffic = Tables::read(run).and_then(measure).map_err(Failure::bad_input)?;
-    let text = fabric_report::nccl_tests(&traffic);
+    let text = fabric_report::nccl_tests(&traffic, !run.summary.basis().is_packet());
     print_line(
         text.ok_or_else(|| {
             Failure::bad_input(format!("{} has no collectives", run.dir.display()))

@@ -52,6 +52,7 @@ mod library;
 mod link_order;
 #[cfg(target_os = "linux")]
 mod live;
+mod marks_agree;
 mod memory_limits;
 mod mistakes;
 mod mixed_switches;

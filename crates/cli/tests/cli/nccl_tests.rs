@@ -63,3 +63,13 @@ fn a_jobs_collective_that_failed_has_no_time() {
         vec![true; healthy.len()]
     );
 }
+
+#[test]
+fn the_export_of_an_estimate_says_that_it_is_one() {
+    let test_dir = TestDir::with_scenario(SWEEP);
+    for (engine, word) in [("packet", "simulated"), ("fluid", "estimated")] {
+        test_dir.call(&format!("run scenario.toml --engine {engine} --out {engine}")).exits(0);
+        let exported = test_dir.run_folder(engine, "hpcc", 1).export("nccl-tests");
+        assert!(exported.contains(&format!("4 ranks, {word} by fabric-bench")), "{exported}");
+    }
+}

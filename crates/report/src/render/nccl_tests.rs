@@ -38,10 +38,11 @@ pub fn compared(comparison: &Comparison) -> Option<String> {
 
 /// One run's collectives, each as nccl-tests would print it, or `None` if it has none. Scripts find
 /// the number of ranks by counting the `Rank` lines.
-pub fn nccl_tests(traffic: &Traffic) -> Option<String> {
+pub fn nccl_tests(traffic: &Traffic, is_estimated: bool) -> Option<String> {
     let mut lines = Vec::new();
+    let made = if is_estimated { "estimated" } else { "simulated" };
     for (series, sizes) in &traffic.collectives {
-        lines.push(printable(format!("# {series}, simulated by fabric-bench")));
+        lines.push(printable(format!("# {series}, {made} by fabric-bench")));
         lines.extend((0..series.ranks).map(|rank| format!("#  Rank {rank:2}")));
         lines.push(HEADER.to_owned());
         lines.extend(sizes.iter().map(|(&bytes, results)| row(series, bytes, results)));
