@@ -31,6 +31,12 @@ pub(crate) struct Board {
     pub is_congested: Flags,
     /// Send and settle: whether some thread serves each link.
     pub is_listed: Flags,
+    /// Settle: whether QPs have moved more across each link than it has counted, since its rate was last checked.
+    pub has_uncharged: Flags,
+    /// Send: the bytes of each link's load with which adaptive flowlets begin.
+    pub starting: Vec<Stamped>,
+    /// Send and settle: the latest time at which a QP without a route was to try again.
+    pub last_retry: Count,
     /// Send: the credit that QPs ask of the host to which each link leads.
     pub asked: Vec<Stamped>,
     /// Send: under RCCC, how many QPs have bytes to send over each link of a host.
@@ -103,6 +109,8 @@ pub(crate) struct QueueCell {
     pub drain_time: Real,
     /// Serve: how long a packet that joins the queue now is expected to wait.
     pub wait_of_next: Real,
+    /// Serve: how long the headers of a packet that is trimmed now wait for the link.
+    pub wait_of_headers: Real,
     /// Serve: whether the class is paused, and stays so in the next step.
     pub is_paused: Flag,
     /// Serve: whether the class has been paused or slowed for a time since the link became congested.
@@ -124,6 +132,8 @@ pub(crate) struct QueueCell {
     pub load: Meter,
     /// Settle: the bytes that QPs have left waiting in this step.
     pub joined: Count,
+    /// Serve and settle: the bytes that QPs have moved across the link in the whole run, less those that it has counted. It may be negative.
+    pub uncharged: Count,
     /// Settle: how many QPs have bytes waiting.
     pub holders: Count,
     /// Settle: the bytes that have crossed this link and wait at its peer, in one priority group.
@@ -147,6 +157,8 @@ pub(crate) struct QueueTotals {
     pub paused: Count,
     pub pauses: Count,
     pub trimmed_packets: Count,
+    /// The most bytes of trimmed headers that one port has held.
+    pub peak_of_headers: Count,
     /// On the link of a host, the packets that it has sent and that were dropped or trimmed.
     pub lost_packets: Count,
     /// When the queue first reached `switch.queue_limit`, or 0, and how long it had been filling.
@@ -161,6 +173,9 @@ impl Board {
             queues: vec![QueueCell::default(); links * classes],
             is_congested: Flags::new(links),
             is_listed: Flags::new(links),
+            has_uncharged: Flags::new(links),
+            starting: vec![Stamped::default(); links],
+            last_retry: Count::default(),
             sharers: vec![Stamped::default(); links],
             asked: vec![Stamped::default(); links],
             pools: vec![Count::default(); pools],
@@ -178,7 +193,34 @@ impl Board {
         [self.links.len(), self.queues.len(), self.pools.len()] == [links, links * classes, pools]
             && self.is_congested.has_size(links)
             && self.is_listed.has_size(links)
-            && [self.asked.len(), self.sharers.len()] == [links; 2]
+            && self.has_uncharged.has_size(links)
+            && [self.asked.len(), self.sharers.len(), self.starting.len()] == [links; 3]
+    }
+
+    /// Keeps what was noted in the `last` step or before from being taken for that of a far later one, if the `next` begins
+    /// another [period](Stamped::PERIOD).
+    #[inline]
+    pub fn expire(&self, last: &Step, next: &Step) {
+        if last.number / Stamped::PERIOD == next.number / Stamped::PERIOD {
+            return;
+        }
+        let meters = self.links.iter().map(|it| &it.load);
+        meters.chain(self.queues.iter().map(|it| &it.load)).for_each(|it| it.expire(last, next));
+        let sums = [&self.asked, &self.sharers, &self.starting].into_iter().flatten();
+        sums.chain(self.bursts.iter().map(|it| &it.bytes)).for_each(|it| _ = it.expire(None));
+        self.links.iter().for_each(|it| it.served_step.set((next.number as u32).wrapping_sub(1)));
+    }
+
+    /// Returns the sum of [`QueueCell::uncharged`] over the classes of a `link`.
+    pub fn uncharged(&self, link: LinkId) -> i64 {
+        let queues = self.queues.iter().skip(link as usize).step_by(self.links.len());
+        queues.map(|it| it.uncharged.get() as i64).sum()
+    }
+
+    /// Returns whether no pool, priority group or queue holds any bytes.
+    pub fn is_empty(&self) -> bool {
+        let of_queues = self.queues.iter().flat_map(|it| [&it.charged, &it.holders]);
+        of_queues.chain(&self.pools).chain(&self.headrooms).all(|it| it.get() == 0)
     }
 
     #[inline]

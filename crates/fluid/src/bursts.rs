@@ -11,7 +11,7 @@ use crate::shared::{Count, Stamped};
 /// The messages of one link that were sent whole in the current step.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Bursts {
-    bytes: Stamped,
+    pub bytes: Stamped,
     /// When the first byte left its NIC, mirrored within the step. Like `last`, it then only rises from step to step.
     mirrored_first: Count,
     last: Count,

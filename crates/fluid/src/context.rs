@@ -66,6 +66,8 @@ pub(crate) struct Context<'a> {
     pub signals: Signals,
     /// The bytes that NICs have sent, times the links of their routes.
     pub link_bytes: u64,
+    /// The bytes that receivers have accepted.
+    pub arrived_bytes: u64,
 }
 
 impl<'a> Context<'a> {
@@ -87,6 +89,7 @@ impl<'a> Context<'a> {
             listed: Vec::new(),
             signals: Signals::default(),
             link_bytes: 0,
+            arrived_bytes: 0,
         }
     }
 

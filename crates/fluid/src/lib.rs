@@ -20,6 +20,8 @@
 //!
 //! In a large run, one message stands for all channels of a peer (`joins`), and its QPs that share a route are stepped as one (`spread`).
 //!
+//! `physics` checks that no link passes more than its rate, and that bytes are conserved.
+//!
 //! QPs and links tell each other all this through the `board`. They only add whole numbers there, and each QP
 //! has its own random stream, so a run gives one result on any number of threads.
 
@@ -43,6 +45,7 @@ mod meter;
 mod network;
 mod nic;
 mod observations;
+mod physics;
 mod port_load;
 mod qp;
 mod queue;

@@ -60,6 +60,14 @@ impl Meter {
         self.others.get().wrapping_add(self.step.latest())
     }
 
+    /// Lets the sums of the `last` step and of earlier ones [expire](Stamped::expire), apart from those of rounds that go on in the `next`.
+    pub fn expire(&self, last: &Step, next: &Step) {
+        self.others.add(self.step.expire(None));
+        for (round, sum) in self.rounds.iter().enumerate() {
+            sum.expire(Some(last.round_ends[round]).filter(|&it| it == next.round_ends[round]));
+        }
+    }
+
     /// Makes the total count the bytes that were `sent` in place of those that were `offered`.
     #[inline]
     pub fn correct(&self, offered: u64, sent: u64) {

@@ -32,8 +32,6 @@ pub(crate) struct Network<'a> {
     pub has_shortcuts: bool,
     /// See [`Resolution::has_incasts`].
     pub has_incasts: bool,
-    /// Whether the slices of all collectives are recorded only as totals, as those of NCCL always are.
-    is_condensed: bool,
     /// Whether a long ring may move several slices at once. Such units have no window and take the ring's mean latency,
     /// which is wrong if a long cable limits the ring.
     pub dilates_rings: bool,
@@ -54,6 +52,9 @@ pub(crate) struct Network<'a> {
     pub payload: u64,
     pub overhead: u64,
     pub packet: u64,
+    /// What a trimmed packet takes on the wire, and the share of a link that such packets get beside data.
+    pub trimmed_packet: u64,
+    pub share_of_headers: f64,
     /// For each byte of data on the wire: the bytes of its ACKs, of a congestion window and of a buffer.
     pub ack_share: f64,
     pub window_share: f64,
@@ -107,7 +108,6 @@ impl<'a> Network<'a> {
             max_stride: (MAX_TIME_BETWEEN_TURNS / step) as u8,
             has_shortcuts,
             has_incasts,
-            is_condensed: experiment.is_condensed(),
             dilates_rings: fabric.topology.cables().all(|it| it.delay.as_picos() < LONG_STEP),
             longest_pause: if watchdog.is_on() || may_have_cycles {
                 watchdog.release_after().as_picos()
@@ -128,6 +128,8 @@ impl<'a> Network<'a> {
             payload: sizes.payload.0,
             overhead: (header + sizes.gap).0,
             packet: packet.0,
+            trimmed_packet: (fabric.settings.switch.trimming.size + sizes.gap).min(packet).0,
+            share_of_headers: fabric.settings.switch.trimming.link_share,
             ack_share: share(ack + sizes.gap) / f64::from(fabric.ack_interval),
             window_share: share(fabric.stream_span(sizes.payload)),
             buffer_share: share(fabric.settings.switch.in_cells(sizes.payload + header)),
@@ -168,11 +170,10 @@ impl<'a> Network<'a> {
         link.ports.is_empty() && self.classes.len() > 1
     }
 
-    /// Returns whether a message is recorded only in totals.
+    /// Returns whether a message is recorded only in totals, as the slices of all collectives are.
     #[inline]
     pub fn is_tallied(&self, ready: &ReadyMessage) -> bool {
-        ready.is_of_nccl()
-            || (self.is_condensed && launch_of(&self.fabric.loads, ready.message.id).is_some())
+        ready.is_of_nccl() || launch_of(&self.fabric.loads, ready.message.id).is_some()
     }
 
     /// Returns the class of a priority, if any data has that priority.

@@ -2,7 +2,7 @@
 
 use fabric_model::ids::{NodeId, Priority};
 use fabric_model::settings::QpTimers;
-use fabric_model::units::Duration;
+use fabric_model::units::{Bytes, Duration};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,10 @@ use crate::shared::Count;
 /// The conditions that a run has met.
 #[derive(Debug, Clone)]
 pub struct Observations {
+    /// How the run has broken physics, if it has. That is a bug of the model.
+    pub breach: Option<String>,
+    /// The most bytes of trimmed headers that any port has held.
+    pub deepest_headers: Bytes,
     /// The length of a step.
     pub step: Duration,
     /// For how long a queue can grow with packets, and not in this model. That is a step, or a round trip if senders set their
@@ -74,7 +78,12 @@ impl LateRoundTrips {
 }
 
 impl Observations {
-    pub(crate) fn of(domains: &[Domain], board: &Board, net: &Network<'_>) -> Self {
+    pub(crate) fn of(
+        domains: &[Domain],
+        board: &Board,
+        net: &Network<'_>,
+        breach: Option<String>,
+    ) -> Self {
         let (mut qps, mut timers) = (FxHashMap::<NodeId, usize>::default(), Vec::new());
         let (topology, mut sprays_over_rails) = (&net.fabric.topology, false);
         for qp in domains.iter().flat_map(|it| &it.hosts).flat_map(|it| it.nic.outlines()) {
@@ -94,7 +103,14 @@ impl Observations {
             during: Duration::from_picos(it.periods.get() * net.shortest_timeout),
         });
         let drift = if net.fabric.needs.telemetry { shortest_round_trip(net.fabric) } else { 0 };
+        let classes = 0..net.classes.len() as u8;
+        let queues = classes
+            .flat_map(|class| (0..board.links.len() as u32).map(move |it| board.queue(it, class)));
         Self {
+            breach,
+            deepest_headers: Bytes(
+                queues.map(|it| it.totals.peak_of_headers.get()).max().unwrap_or(0),
+            ),
             step: Duration::from_picos(net.step),
             blind_time: Duration::from_picos(net.step.max(drift)),
             slows_chains: has_chains(net.fabric) && 2 * net.step > shortest_round_trip(net.fabric),

@@ -11,9 +11,9 @@ use fabric_model::prefetch;
 use fabric_model::record::{Event, Record, WatchdogStep};
 use fabric_model::units::{Bytes, Duration};
 use serde::{Deserialize, Serialize};
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
-use crate::board::{LinkId, PLACES, QueueCell};
+use crate::board::{LinkId, PLACES, Position, QueueCell};
 use crate::classes::{self, ByClass, Class};
 use crate::clock::{Picos, time};
 use crate::context::Context;
@@ -37,12 +37,18 @@ pub(crate) struct BusyLink {
     /// The bytes from this link that the pool at its far end counts as in the headroom.
     in_headroom: u64,
     since: Picos,
+    /// How much more it could have sent in the last step.
+    spare: u64,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 struct Queue {
     /// The bytes that have been passed on early, and that the link has yet to send.
     ahead: u64,
+    /// What [`QueueCell::uncharged`] was before the last step.
+    uncharged: u64,
+    /// The part of that for which the link has had no time.
+    excess: u64,
     /// The number and the bytes of each step whose arrivals wait, and how many of the first have left.
     batches: VecDeque<(u64, u64)>,
     head_sent: u64,
@@ -52,6 +58,8 @@ struct Queue {
     joining: u64,
     /// The part of `joining` that rounds have brought. No QP holds or reports it, but it takes its turn.
     of_rounds: u64,
+    /// The headers of the packets that it has trimmed, which wait in a queue of their own.
+    headers: u64,
     /// The bytes that leave in a step, averaged over about the time for which they have waited.
     mean_sent: f32,
     paused_since: Option<Picos>,
@@ -109,8 +117,12 @@ impl<'a> Place<'a> {
 
 impl BusyLink {
     pub fn new(id: LinkId, cx: &Context<'_>) -> Self {
-        let queues = smallvec![Queue::default(); cx.net.classes.len()];
-        Self { id, queues, in_pool: 0, in_headroom: 0, since: cx.step.from }
+        let queue = |class| Queue {
+            uncharged: cx.board.queue(id, class).uncharged.get(),
+            ..Queue::default()
+        };
+        let queues = (0..cx.net.classes.len() as u8).map(queue).collect();
+        Self { id, queues, in_pool: 0, in_headroom: 0, since: cx.step.from, spare: 0 }
     }
 
     /// Starts loading what serving the link will need. The second `stage` reads what the first has loaded.
@@ -139,6 +151,9 @@ impl BusyLink {
             offered[class] =
                 if class == 0 { rest } else { place.cell.load.in_step(&cx.step).min(rest) };
             rest -= offered[class];
+            if !cx.net.has_one_queue_for_classes(link) {
+                queue.charge(place, self.spare);
+            }
             queue.collect(place, step);
             queue.of_rounds = if class == 0 {
                 of_rounds
@@ -152,6 +167,7 @@ impl BusyLink {
             }
         }
         let capacity = link.capacity - cx.acks_on(self.id).min(link.capacity / 2.0);
+        let capacity = capacity - self.send_headers(capacity, &shares, cx);
         if cx.net.has_one_queue_for_classes(link) {
             shares = self.oldest_first(capacity, &offered, step);
         } else {
@@ -162,18 +178,20 @@ impl BusyLink {
             let (place, sent) = (Place::of(self.id, class, cx), shares[class] as u64);
             queue.send(offered[class], sent, place, cx);
             queue.admit(place, cx);
+            queue.forecast(offered[class], sent, place, cx);
             queue.forecast_wait(sent, place, cx);
             queue.observe(sent, self.since, place, cx);
             if class > 0 {
                 place.cell.load.correct(offered[class], sent);
             }
             all_sent += sent;
-            is_congested |= queue.depth() > 0
+            is_congested |= queue.depth() + queue.headers > 0
                 || queue.paused_since.is_some()
                 || queue.has_xoff
                 || !queue.pfc_frames.is_empty();
         }
         assert!(all_sent <= cell.capacity, "a link has sent more than its rate allows");
+        self.spare = cell.capacity - all_sent;
         cell.load.correct(total, all_sent);
         cell.served_step.set(step as u32);
         let held = cx.board.pools[link.pool as usize].get();
@@ -181,6 +199,21 @@ impl BusyLink {
         cx.signals.fullest_buffer =
             cx.signals.fullest_buffer.max(cx.net.in_one_switch(link.pool, held));
         cx.board.is_congested.change_to(self.id, is_congested);
+    }
+
+    /// Sends trimmed headers, and returns how much of the `capacity` they take. They have their share of the link, or all that the
+    /// `demands` of data leave.
+    #[inline]
+    fn send_headers(&mut self, capacity: f64, demands: &ByClass, cx: &Context<'_>) -> f64 {
+        let waiting: u64 = self.queues.iter().map(|it| it.headers).sum();
+        if waiting == 0 {
+            return 0.0;
+        }
+        let most = (capacity * cx.net.share_of_headers).max(capacity - demands.iter().sum::<f64>());
+        // A dead link loses them.
+        let kept = if capacity > 0.0 { (1.0 - most / waiting as f64).max(0.0) } else { 0.0 };
+        self.queues.iter_mut().for_each(|it| it.headers = (it.headers as f64 * kept) as u64);
+        most.min(waiting as f64)
     }
 
     /// Shares the `capacity` of a slow receiver, which has one queue for all classes, in the order in which their bytes came.
@@ -213,7 +246,7 @@ impl BusyLink {
 
     /// Brings the pool up to date, and returns whether the link must still be served.
     pub fn settle(&mut self, cx: &mut Context<'_>) -> bool {
-        let in_pool = self.queues.iter().map(|queue| queue.waiting + queue.joining).sum();
+        let in_pool = self.queues.iter().map(|it| it.waiting + it.joining + it.headers).sum();
         if in_pool != self.in_pool {
             cx.board.pools[cx.net.link(self.id).pool as usize].change(self.in_pool, in_pool);
             self.in_pool = in_pool;
@@ -250,9 +283,31 @@ impl BusyLink {
     }
 }
 
+fn ratio(part: u64, whole: u64) -> f32 {
+    (part as f32 / whole.max(1) as f32).min(1.0)
+}
+
+/// Returns the position of this `share` of the bytes that joined in a `step`.
+fn position(step: u64, share: f32) -> Position {
+    step * PLACES + (share * PLACES as f32) as u64
+}
+
 impl Queue {
     fn depth(&self) -> u64 {
         self.ahead + self.waiting + self.joining
+    }
+
+    /// Adds up what QPs have moved beyond their offers, as far as the link had no time to spare. Whatever that has beyond the bytes
+    /// of a step counts as passed on early, so the link makes up for it.
+    ///
+    /// Small batches pass or wait whole, by lot. Without this, a full link would pass more than its rate while they are lucky.
+    fn charge(&mut self, Place { link, cell, .. }: Place<'_>, spare: u64) {
+        let more = cell.uncharged.get().wrapping_sub(self.uncharged) as i64;
+        let excess = self.excess.saturating_add_signed(more).saturating_sub(spare);
+        self.excess = excess.min(link.capacity as u64);
+        self.ahead += excess - self.excess;
+        self.uncharged = cell.uncharged.get().wrapping_sub(excess - self.excess);
+        cell.uncharged.set(self.uncharged);
     }
 
     /// Takes in the bytes that QPs left waiting in the step before this one.
@@ -349,10 +404,7 @@ impl Queue {
     fn send(&mut self, offered: u64, sent: u64, place: Place<'_>, cx: &Context<'_>) {
         let (cell, step) = (place.cell, cx.step);
         let depth = self.ahead + self.waiting + offered - sent;
-        let most_ahead =
-            sent.min(self.limit(place, cx) as u64).max(self.ahead.saturating_sub(sent));
-        // Bytes that were passed on early would keep their class's share of a slow receiver for ever.
-        let most_ahead = if cx.net.has_one_queue_for_classes(place.link) { 0 } else { most_ahead };
+        let most_ahead = self.most_ahead(sent, place, cx);
         let was_ahead = std::mem::replace(&mut self.ahead, depth.min(most_ahead));
         let mut leaving = sent + self.ahead - was_ahead;
         let (all_leaving, mut byte_steps) = (leaving, 0);
@@ -371,9 +423,7 @@ impl Queue {
         self.joining = offered - leaving;
         self.of_rounds = self.joining * self.of_rounds.min(offered) / offered.max(1);
 
-        let ratio = |part: u64, whole: u64| (part as f32 / whole.max(1) as f32).min(1.0);
         let (head_step, head_bytes) = self.batches.front().copied().unwrap_or((step.number, 1));
-        let position = |step, share: f32| step * PLACES + (share * PLACES as f32) as u64;
         let head = position(head_step, ratio(self.head_sent, head_bytes));
         cell.head.set(if sent == 0 && self.waiting > 0 { 0 } else { head });
         cell.max_whole_batch.set(place.max_whole_batch(offered, cx));
@@ -390,10 +440,24 @@ impl Queue {
         let paused = self.paused_since.map_or(0, |since| step.middle() - since) as f32;
         cell.wait_ahead.set(ahead);
         cell.wait.set((ahead + steps_waited * step.length as f32).max(paused));
+    }
 
-        // The forecast assumes that the link will send as much again, and be offered as much again.
+    /// Returns how many bytes may have been passed on early, after a step in which the link has `sent` so many.
+    fn most_ahead(&self, sent: u64, place: Place<'_>, cx: &Context<'_>) -> u64 {
+        // Bytes that were passed on early would keep their class's share of a slow receiver for ever.
+        if cx.net.has_one_queue_for_classes(place.link) {
+            return 0;
+        }
+        sent.min(self.limit(place, cx) as u64).max(self.ahead.saturating_sub(sent))
+    }
+
+    /// Tells the QPs what will be passed on in the next step, if the link sends as much again and is offered as much again.
+    /// The bytes that the queue loses must have been taken out.
+    fn forecast(&self, offered: u64, sent: u64, place: Place<'_>, cx: &Context<'_>) {
+        let (cell, step) = (place.cell, cx.step);
         let sent = if self.is_resuming { place.link.capacity as u64 } else { sent };
-        let mut room = (2 * sent).saturating_sub(self.ahead) + self.head_sent;
+        let mut room =
+            (sent + self.most_ahead(sent, place, cx)).saturating_sub(self.ahead) + self.head_sent;
         let mut batches = self.batches.iter().copied().chain([(step.number, self.joining)]);
         let next_head =
             batches.find(|&(_, bytes)| room.checked_sub(bytes).map(|rest| room = rest).is_none());
@@ -404,7 +468,9 @@ impl Queue {
             position(next_head_step, ratio(room, bytes))
         });
         cell.next_passing.set(match next_head {
-            _ if is_open => 1.0,
+            _ if cell.passing.get() >= 1.0 && self.paused_since.is_none() && self.waiting == 0 => {
+                1.0
+            }
             Some(_) => 0.0,
             None => ratio(room, offered),
         });
@@ -434,6 +500,9 @@ impl Queue {
             let excess = self.depth().saturating_sub(self.limit(place, cx) as u64).min(of_qps);
             cell.losing.set(excess as f32 / of_qps.max(1) as f32);
             self.joining -= excess;
+            if place.class.is_trimmed {
+                self.add_headers(excess, place, cx);
+            }
         } else if let Some(limit) = cx.net.fabric.settings.switch.queue_limit {
             let limit = (limit.as_f64() * place.link.width / cx.net.buffer_share) as u64;
             let newest_first = std::iter::once((cx.step.number, self.joining))
@@ -456,6 +525,14 @@ impl Queue {
             || is_near_limit || cx.net.may_pause(place.link.pool, self.depth(), cx.board);
         cell.may_pause
             .set(place.class.is_lossless && self.waiting + self.joining > 0 && may_pause());
+    }
+
+    /// Queues the headers of so many `trimmed` bytes. They need their share of the link only for those that wait already.
+    fn add_headers(&mut self, trimmed: u64, Place { link, cell, .. }: Place<'_>, cx: &Context<'_>) {
+        let per_step = (link.capacity * cx.net.share_of_headers).max(1.0);
+        cell.wait_of_headers.set((self.headers as f64 / per_step * cx.step.length) as f32);
+        cell.totals.peak_of_headers.raise_to((self.headers as f64 / link.width) as u64);
+        self.headers += trimmed * cx.net.trimmed_packet / cx.net.packet;
     }
 
     /// Works out how long a packet that joins now will wait, after a step in which the link has `sent` so many bytes.
@@ -501,7 +578,7 @@ impl Queue {
         }
         let totals = &cell.totals;
         totals.marked_bytes.set(totals.marked_bytes.get() + (marking * sent as f64) as u64);
-        totals.peak.set(totals.peak.get().max(depth));
+        totals.peak.set(totals.peak.get().max(depth).max(totals.peak_of_headers.get()));
         let is_full = settings.switch.queue_limit.is_some_and(|it| depth + cx.net.packet > it.0);
         if is_full && totals.filled_at.get() == 0 {
             totals.filled_at.set(cx.step.middle());

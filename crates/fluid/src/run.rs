@@ -21,6 +21,7 @@ use crate::domain::{self, Domain};
 use crate::host::Host;
 use crate::network::Network;
 use crate::observations::Observations;
+use crate::physics::Physics;
 use crate::queue::BusyLink;
 use crate::resolution::Resolution;
 use crate::shard::{Shard, Team};
@@ -56,6 +57,11 @@ pub struct State {
     /// The bytes that NICs have sent, and the same times the links of their routes.
     sent_bytes: u64,
     link_bytes: u64,
+    /// The bytes that receivers have accepted.
+    arrived_bytes: u64,
+    /// When the last step that was taken began.
+    last_step: Picos,
+    physics: Physics,
 }
 
 impl<'a> Fluid<'a> {
@@ -85,6 +91,9 @@ impl<'a> Fluid<'a> {
             busy_links: Vec::new(),
             sent_bytes: 0,
             link_bytes: 0,
+            arrived_bytes: 0,
+            last_step: 0,
+            physics: Physics::default(),
         };
         let mut fluid = Self { net, state, team: None, pool: Pool::new(1) };
         fluid.publish_capacities();
@@ -191,7 +200,18 @@ impl<'a> Fluid<'a> {
     }
 
     fn run_steps(&mut self, until: Picos, threads: usize, records: &mut Vec<Record>) -> Signals {
-        let State { now, next_event, domains, board, busy_links, link_bytes, .. } = &mut self.state;
+        let State {
+            now,
+            next_event,
+            domains,
+            board,
+            busy_links,
+            link_bytes,
+            arrived_bytes,
+            last_step,
+            physics,
+            ..
+        } = &mut self.state;
         let threads = threads.clamp(1, domains.len().max(1));
         if self.pool.threads() < threads {
             self.pool = Pool::new(threads);
@@ -210,13 +230,14 @@ impl<'a> Fluid<'a> {
         };
         let shards = team.sizes.iter().enumerate().map(shard).collect();
         drop(links);
-        let mut stepper = Stepper { team, shards, pool: &mut self.pool };
+        let mut stepper = Stepper { team, shards, pool: &mut self.pool, board, physics, last_step };
         (*now, *next_event) = stepper.run(*next_event, until, &self.net);
         let (mut signals, mut contexts) = (Signals::default(), Vec::new());
         for shard in &mut stepper.shards {
             let shard = shard.get_mut().expect("a panic ends the run");
             signals.add(shard.cx.signals);
             *link_bytes += shard.cx.link_bytes;
+            *arrived_bytes += shard.cx.arrived_bytes;
             busy_links.append(&mut shard.links);
             contexts.push(&mut shard.cx);
         }
@@ -272,7 +293,9 @@ impl<'a> Fluid<'a> {
 
     /// Returns the conditions that the run has met so far.
     pub fn observations(&self) -> Observations {
-        Observations::of(&self.state.domains, &self.state.board, &self.net)
+        let State { domains, board, physics, arrived_bytes, .. } = &self.state;
+        let breach = physics.breach(self.is_idle().then_some(*arrived_bytes), board, &self.net);
+        Observations::of(domains, board, &self.net, breach)
     }
 
     /// Returns the port and the entropy value of a `qp` of `host`, unless its place has gone to a later QP.
@@ -313,7 +336,7 @@ impl<'a> Fluid<'a> {
         snapshot::take(&self.state.domains, self.state.now, &self.net, false)
     }
 
-    /// Returns the latest time at which a QP that has lost packets will notice, unless later packets show that sooner.
+    /// Returns the latest time at which a QP that has lost packets or its route will notice, unless later packets show that sooner.
     /// A [snapshot](Self::snapshot) has no such waits, so packets that take over resend at once.
     pub fn last_awaited_timeout(&self) -> Option<Time> {
         let hosts = self.state.domains.iter().flat_map(|domain| &domain.hosts);
@@ -322,6 +345,12 @@ impl<'a> Fluid<'a> {
             .filter_map(|qp| qp.awaited_timeout())
             .max()
             .map(time)
+    }
+
+    /// Returns whether any QP may be waiting for a timeout because it has had no route. That is far quicker than
+    /// [`Self::last_awaited_timeout`].
+    pub fn may_have_outages(&self) -> bool {
+        self.state.board.last_retry.get() > self.state.now
     }
 
     /// Returns the tag of the oldest message on each QP. It looks only at one host in so many as the `stride`, and

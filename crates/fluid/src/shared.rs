@@ -56,6 +56,15 @@ impl Flags {
         self.0[index as usize / 64].get() >> (index % 64) & 1 == 1
     }
 
+    /// Clears all flags, and iterates over the indexes of those that were set. No other thread may be using them.
+    pub fn take_all(&self) -> impl Iterator<Item = u32> {
+        let words = (0..).step_by(64).zip(&self.0).filter(|it| it.1.get() != 0);
+        words.flat_map(|(first, word)| {
+            let bits = word.0.swap(0, Relaxed);
+            (0..64).filter(move |bit| bits >> bit & 1 == 1).map(move |bit| first + bit)
+        })
+    }
+
     /// Gives a flag this `value`, and returns whether this call was the one that changed it.
     #[inline]
     pub fn change_to(&self, index: u32, value: bool) -> bool {
@@ -103,6 +112,7 @@ impl Count {
 }
 
 /// A sum of bytes that holds the number of the step or round that it last counted for, so nobody has to clear it.
+/// It has only the low bits of that number, so it must [expire](Self::expire) before those come round again.
 ///
 /// Its operations have one order. Of threads that each add to one sum and then read others, one sees everything.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -119,6 +129,17 @@ impl Stamped {
         let (Ok(old) | Err(old)) =
             self.0.0.fetch_update(SeqCst, Relaxed, |old| Some(stamp << Self::BITS | sum(old)));
         (sum(old), (old & Self::BYTES) - Self::bytes_of(old, stamp))
+    }
+
+    /// Every sum must be given to [`Self::expire`] whenever a run enters another period of so many steps.
+    pub const PERIOD: u64 = 1 << (u64::BITS - Self::BITS - 2);
+
+    /// Clears the sum and returns it, unless it has the stamp that is `kept`.
+    pub fn expire(&self, kept: Option<u64>) -> u64 {
+        if kept.is_some_and(|it| self.get(it) > 0) {
+            return 0;
+        }
+        self.0.0.swap(0, Relaxed) & Self::BYTES
     }
 
     /// Returns the sum, whatever its stamp.

@@ -5,8 +5,10 @@ use std::sync::Mutex;
 
 use fabric_forkjoin::Pool;
 
+use crate::board::Board;
 use crate::clock::{Picos, SLOT, Step};
 use crate::network::Network;
+use crate::physics::Physics;
 use crate::shard::{Shard, Team};
 
 /// A phase is shared among threads from this much work, which takes one thread about 10 µs.
@@ -19,6 +21,10 @@ pub(crate) struct Stepper<'a, 'b> {
     pub team: &'a Team,
     pub shards: Vec<Mutex<Shard<'b>>>,
     pub pool: &'a mut Pool,
+    pub board: &'a Board,
+    pub physics: &'a mut Physics,
+    /// When the last step that was taken began, in this call or an earlier one.
+    pub last_step: &'a mut Picos,
 }
 
 impl<'b> Stepper<'_, 'b> {
@@ -29,8 +35,12 @@ impl<'b> Stepper<'_, 'b> {
         let (mut due, mut serving, mut is_used) =
             (Vec::new(), Vec::new(), vec![false; states.len()]);
         let (mut now, mut work) = (0, 0);
+        let mut last = Step::around(*self.last_step, net.step);
         while next < until {
             let step = Step::around(next, net.step);
+            self.board.expire(&last, &step);
+            self.physics.check_rates(last.number, &step, self.board, net);
+            (last, *self.last_step) = (step, step.from);
             due.clear();
             due.extend((0..states.len()).filter(|&it| states[it].next_event.get() < step.until));
             // The work of a step is known only once it has been sent, and is often like that of the last.

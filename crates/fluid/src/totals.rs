@@ -48,6 +48,7 @@ fn sent_by(link: LinkId, class: u8, cx: &Context<'_>) -> u64 {
     let others = || (1..cx.net.classes.len() as u8).map(of_class).sum::<u64>();
     let all =
         if class == 0 { cx.board.link(link).load.total() - others() } else { of_class(class) };
+    let all = all.saturating_add_signed(cx.board.queue(link, class).uncharged.get() as i64);
     all / cx.net.link(link).ports.len() as u64
 }
 

@@ -201,6 +201,9 @@ impl Nic {
         }
         if had_more {
             self.qps[id as usize].interleave_newest(cx);
+            if self.qps[id as usize].outage.is_some() {
+                self.wake(id, cx);
+            }
         } else {
             let others = || self.lanes.iter().map(Lane::unsent).sum();
             self.qps[id as usize].join_turns(others, cx);

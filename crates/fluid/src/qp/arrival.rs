@@ -128,6 +128,7 @@ impl Qp {
         let unloaded = self.route.there(net.packet) + self.route.back;
         let (from, until) = (times.0 + ahead + unloaded, times.1 + ahead + unloaded);
         self.arrived += bytes;
+        cx.arrived_bytes += bytes;
         assert!(self.arrived <= self.sent, "a receiver has accepted more bytes than were sent");
         let ack_wait =
             self.ack_class.map_or(0, |class| cx.board.wait_along(&self.route.acks, class));

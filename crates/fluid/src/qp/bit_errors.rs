@@ -39,7 +39,7 @@ impl Qp {
             // The losses in queues are behind all these bytes.
             let first = Passage { arrived: before, loss: None, ..rest };
             self.arrived += self.accept(&first, cx);
-            let loss = Loss { bytes, hop: self.route.data.len(), share: 1.0 };
+            let loss = Loss { bytes, hop: self.route.data.len(), share: 1.0, wait: 0.0 };
             self.accept(&Passage { arrived: 0, loss: Some(loss), ..rest }, cx);
             rest.arrived -= before + bytes;
             rest.follows_corruption = true;

@@ -319,7 +319,7 @@ impl Control {
 
     /// Sends an RTT probe, if the scheme has asked for one. `rtt` returns how long its answer takes.
     #[inline]
-    pub(super) fn probe_if_asked(&mut self, rtt: impl FnOnce() -> Picos) {
+    fn probe_if_asked(&mut self, rtt: impl FnOnce() -> Picos) {
         if self.state.take_rtt_request() {
             let rtt = rtt();
             let answer = (self.clock + rtt, rtt);
@@ -363,21 +363,31 @@ impl Control {
         if packets > 0.0 { (packets as i64 as f64 + 1.0) * packet } else { 0.0 }
     }
 
-    /// Tells the scheme of the `bytes` of a step. `is_last` says that the QP has no more.
+    /// Tells the scheme of the `bytes` that have left at these `times` of a step, and sends the RTT probes for which it asks.
+    /// `is_last` says that the QP has no more, and `rtt` returns how long an answer takes.
     #[inline]
-    pub(super) fn on_sent(&mut self, at: Picos, bytes: u64, is_last: bool, net: &Network<'_>) {
+    pub(super) fn on_sent(
+        &mut self,
+        (times, middle): ((Picos, Picos), Picos),
+        (bytes, is_last): (u64, bool),
+        rtt: impl Fn() -> Picos,
+        net: &Network<'_>,
+    ) {
         if self.reads_acks {
             self.in_flight += bytes;
         }
         if !net.plugin_defines(Handler::Sent) {
-            return self.signal(at, CcEvent::Sent(self.in_window(bytes, net)), net);
+            self.signal(middle, CcEvent::Sent(self.in_window(bytes, net)), net);
+            return self.probe_if_asked(rtt);
         }
-        // The built-in schemes count only bytes, but a law may count its calls.
+        // The built-in schemes count only bytes, but a law may count its calls and time them.
         self.unreported += bytes;
         while self.unreported >= self.packet_of_each(net) || (is_last && self.unreported > 0) {
             let packet = self.unreported.min(self.packet_of_each(net));
             self.unreported -= packet;
-            self.signal(at, CcEvent::Sent(self.in_window(packet, net)), net);
+            let later = (times.1 - times.0) as f64 * self.unreported as f64 / bytes as f64;
+            self.signal(times.1 - later as u64, CcEvent::Sent(self.in_window(packet, net)), net);
+            self.probe_if_asked(&rtt);
         }
     }
 

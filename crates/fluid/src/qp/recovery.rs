@@ -50,9 +50,10 @@ impl Recovery {
 }
 
 impl Qp {
-    /// Returns when a probe or its timeout will reveal a loss, if no later packet has yet.
+    /// Returns when a probe or its timeout will reveal a loss or try another route, if no later packet has done so yet.
     pub fn awaited_timeout(&self) -> Option<Picos> {
-        self.recovery.as_ref().filter(|it| it.unseen > 0).map(|it| it.timeout_at)
+        let of_loss = self.recovery.as_ref().filter(|it| it.unseen > 0).map(|it| it.timeout_at);
+        of_loss.max(self.outage.as_ref().map(|it| it.silent_until()).filter(|&it| it > 0))
     }
 
     /// Accounts for the losses of a `passage`, and returns how many of its bytes the receiver accepts.
@@ -93,10 +94,11 @@ impl Qp {
         recovery.stale -= stale;
         let mut accepted = passage.arrived - stale;
         let mut is_revealed = accepted > 0;
-        if let Some(Loss { mut bytes, hop, share }) = passage.loss {
+        if let Some(Loss { mut bytes, hop, share, wait }) = passage.loss {
             let ahead = self.transit.held_from(hop);
             if cx.net.classes[usize::from(self.class)].is_trimmed && hop < self.route.data.len() {
-                recovery.reports.push_back((report_at, bytes));
+                let last = recovery.reports.back().map_or(0, |it| it.0);
+                recovery.reports.push_back((last.max(report_at + wait as u64), bytes));
                 return accepted;
             } else if settings.nic.recovery == Method::GoBackN {
                 let of_stale = recovery.stale.saturating_sub(ahead).min(bytes);

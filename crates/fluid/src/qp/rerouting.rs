@@ -22,6 +22,8 @@ pub(crate) struct Outage {
     /// After that, only a timeout makes the QP send again.
     sends_until: Picos,
     timeouts: u32,
+    /// The offset up to which bytes had been posted when `sends_until` was worked out.
+    end: u64,
 }
 
 impl Outage {
@@ -82,10 +84,9 @@ impl Qp {
 
     /// If a crash has struck either host, the oldest message is sent again from its first byte.
     fn forget_if_crashed(&mut self, cx: &Context<'_>) {
-        let mut crashes = cx.net.fabric.faults.iter().filter(|it| it.kind == FaultKind::Crash);
         let Address { src, dst, .. } = self.address;
         if let Some(oldest) = self.messages.get(self.arriving as usize)
-            && crashes.any(|it| [src, dst].contains(&it.node) && it.is_in_force(time(cx.step.from)))
+            && (is_crashed(src, cx) || is_crashed(dst, cx))
         {
             let before =
                 self.arriving.checked_sub(1).map_or(0, |it| self.messages[it as usize].end);
@@ -136,7 +137,13 @@ impl Qp {
             gives_up_at,
             sends_until: self.sends_blindly_until(cx),
             timeouts: 0,
+            end: self.end,
         };
+        self.wait_in(outage, cx)
+    }
+
+    fn wait_in(&mut self, outage: Outage, cx: &Context<'_>) -> Outage {
+        cx.board.last_retry.raise_to(outage.silent_until());
         **self.outage.insert(Box::new(outage))
     }
 
@@ -150,7 +157,9 @@ impl Qp {
         }
         // Switches pass lossless packets around until their routes have converged.
         let is_held = is_connected && cx.net.classes[usize::from(self.class)].is_lossless;
-        let waits_for_link = unsent > 0 && !routing.works(self.address.src, self.address.port);
+        // A sender that has crashed begins its messages again when it is back.
+        let has_more = unsent > 0 || is_crashed(self.address.src, cx);
+        let waits_for_link = has_more && !routing.works(self.address.src, self.address.port);
         let asks_for_credit = unsent > 0 && self.credit.is_some();
         if is_held || waits_for_link || asks_for_credit || self.wait_for_probe(0, cx).is_some() {
             return NEVER;
@@ -164,7 +173,7 @@ impl Qp {
     pub(super) fn retry(&mut self, completions: &mut Completions, cx: &Context<'_>) {
         let outage = self.outage.as_deref().copied().unwrap_or_else(|| self.begin_outage(cx));
         if outage.retry_at >= cx.step.until {
-            return;
+            return self.send_new_messages(outage, cx);
         }
         self.outage = None;
         let (timers, is_over) =
@@ -181,13 +190,36 @@ impl Qp {
         }
         let next = if is_over { self.give_up(completions, cx) } else { Some(outage.gives_up_at) };
         if let Some(gives_up_at) = next {
-            self.outage = Some(Box::new(Outage {
-                retry_at: gives_up_at.min(outage.retry_at + timers.rto.as_picos()),
-                sends_until: self.sends_blindly_until(cx),
-                timeouts: outage.timeouts + 1,
-                gives_up_at,
-            }));
+            self.wait_in(
+                Outage {
+                    end: self.end,
+                    retry_at: gives_up_at.min(outage.retry_at + timers.rto.as_picos()),
+                    sends_until: self.sends_blindly_until(cx),
+                    timeouts: outage.timeouts + 1,
+                    gives_up_at,
+                },
+                cx,
+            );
         }
+    }
+
+    /// Lets the messages that have been posted during an `outage` try the QP's route, if its window has room for them. If they get
+    /// through, they reveal the loss of the earlier ones.
+    fn send_new_messages(&mut self, outage: Outage, cx: &Context<'_>) {
+        let unanswered = outage.end.saturating_sub(self.arrived) as f64;
+        if outage.end == self.end
+            || outage.sends_until == NEVER
+            || unanswered >= self.control.window()
+        {
+            return;
+        }
+        let Some(route) = cx.net.routing.route(self.address, &cx.net.links, &mut by_hash) else {
+            self.wait_in(Outage { end: self.end, ..outage }, cx);
+            return;
+        };
+        self.outage = None;
+        self.control.signal(cx.step.from, CcEvent::Loss, cx.net);
+        self.take_route(route, cx);
     }
 
     /// Moves the QP to the next plane, as a timeout does with packets. If there is none, a QP that has had `earlier`
@@ -209,32 +241,59 @@ impl Qp {
     }
 
     /// Lets every switch choose anew for the QP, at random or among its least loaded ports.
+    ///
+    /// With packets, each choice sees the flowlets that have chosen before it. So this one comes after a drawn share of those that
+    /// begin in the same step, which have filled the least loaded ports to a common level.
     pub(super) fn start_flowlet(&mut self, cx: &Context<'_>) {
         let (net, routing) = (cx.net, &cx.net.fabric.settings.routing);
-        let band = |switch: NodeId, port: PortId| {
+        // Returns the port's reading without the flowlets that begin, and the share of it that the others among those take.
+        let read = |switch: NodeId, port: PortId| {
             let link = net.links.at(switch, port);
-            let cell = cx.board.link(link);
+            let (cell, starting) =
+                (cx.board.link(link), cx.board.starting[link as usize].get(cx.step.number));
             let own = if self.route.data.contains(&link) { self.sent_in_step } else { 0 };
-            let load =
-                cell.load.in_step(&cx.step).saturating_sub(own) as f64 / cell.capacity as f64;
+            let [load, others] = [
+                cell.load.in_step(&cx.step).saturating_sub(starting),
+                starting.saturating_sub(own),
+            ]
+            .map(|it| it as f64 / cell.capacity.max(1) as f64);
             let drain_time =
                 cx.board.congested(link, self.class).map_or(0.0, |it| it.drain_time.get());
             let depth = f64::from(drain_time) / cx.step.length * cell.capacity as f64;
             let (queue, weight) =
                 (depth / routing.adaptive.full_queue.as_f64(), routing.load_weight());
-            let figure = weight * load.min(1.0) + (1.0 - weight) * queue.min(1.0);
-            if routing.balance.is_adaptive() {
-                (figure * f64::from(routing.adaptive.bands)) as u8
-            } else {
-                0
-            }
+            (weight * load.min(1.0) + (1.0 - weight) * queue.min(1.0), others)
         };
+        let band = |reading: f64| (reading * f64::from(routing.adaptive.bands)) as u32;
         let mut choose = |switch: NodeId, ports: &[PortId], _: u32| {
-            let draws = ports.iter().map(|&port| (band(switch, port), self.random.bits(), port));
-            draws.min().expect("there is a port").2
+            if !routing.balance.is_adaptive() {
+                return ports[self.random.below(ports.len())];
+            }
+            let (readings, others): (Vec<_>, Vec<_>) =
+                ports.iter().map(|&it| read(switch, it)).unzip();
+            let earlier = self.random.unit() * others.iter().sum::<f64>();
+            let top = band(level(readings.clone(), earlier));
+            let open = Vec::from_iter(ports.iter().zip(readings).filter(|it| band(it.1) <= top));
+            *open[self.random.below(open.len())].0
         };
         if let Some(route) = net.routing.route(self.address, &net.links, &mut choose) {
             self.take_route(route, cx);
         }
     }
+}
+
+/// Returns the level to which an `amount` fills the lowest of these `readings`.
+fn level(mut readings: Vec<f64>, amount: f64) -> f64 {
+    readings.sort_by(f64::total_cmp);
+    let (mut sum, mut level) = (amount, f64::INFINITY);
+    for (count, &reading) in (1..).zip(&readings) {
+        sum += reading;
+        level = level.min(sum / f64::from(count));
+    }
+    level.max(readings[0])
+}
+
+fn is_crashed(host: NodeId, cx: &Context<'_>) -> bool {
+    let mut crashes = cx.net.fabric.faults.iter().filter(|it| it.kind == FaultKind::Crash);
+    crashes.any(|it| it.node == host && it.is_in_force(time(cx.step.from)))
 }

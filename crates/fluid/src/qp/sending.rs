@@ -172,12 +172,14 @@ impl Qp {
             let goes_on = !is_last && self.stride == 1;
             self.control.last_sending = Sending { from, until, bytes: bytes as f32, goes_on };
         }
-        self.control.on_sent(cx.step.middle(), bytes, is_last, cx.net);
-        self.control.probe_if_asked(|| {
+        let rtt = || {
             let waits =
                 [&self.route.data, &self.route.acks].map(|it| cx.board.wait_along(it, self.class));
             self.route.there(cx.net.packet) + self.route.back + waits[0] + waits[1]
-        });
+        };
+        // A round's bytes leave after this step too, and no event may be later than a hand-over at its end.
+        let times = (from.min(cx.step.until - 1), until.min(cx.step.until - 1));
+        self.control.on_sent((times, cx.step.middle()), (bytes, is_last), rtt, cx.net);
         if let Some(credit) = &mut self.credit {
             credit.balance = credit.balance.saturating_sub(self.sent_in_step);
         }
@@ -226,6 +228,12 @@ impl Qp {
                 let share = sent as f32 / (steps * cell.capacity) as f32;
                 cell.random_queue.add((share, steps), in_lane, cx);
             }
+        }
+        if self.starts_flowlet && cx.net.fabric.settings.routing.balance.is_adaptive() {
+            let in_step = sent / round.map_or(1, |it| cx.step.left_of(it));
+            route[1..]
+                .iter()
+                .for_each(|&it| _ = cx.board.starting[it as usize].add(cx.step.number, in_step));
         }
         match round {
             Some(round) if sent > 0 => {

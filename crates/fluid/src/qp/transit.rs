@@ -3,7 +3,8 @@
 //! Bytes cross a whole route in the step in which they are sent, unless a queue holds them. The route's
 //! latency is added when they arrive. What reaches a link depends on what the links before it let through,
 //! but all links are served at once. So a QP first offers each link what it expects to get that far, and
-//! then moves the bytes that the links have really passed on.
+//! then moves the bytes that the links have really passed on. Where those differ from its offer, it counts the
+//! difference, by which [`crate::physics`] checks the link.
 
 use fabric_model::prefetch;
 use fabric_model::random::{Random, mix};
@@ -105,6 +106,8 @@ pub(super) struct Loss {
     pub hop: usize,
     /// The share of that link's arrivals that it lost.
     pub share: f64,
+    /// How long the headers of trimmed packets wait there.
+    pub wait: f32,
 }
 
 impl Transit {
@@ -187,7 +190,7 @@ impl Transit {
         random: &mut Random,
         cx: &mut Context<'_>,
     ) {
-        let mut is_clear = self.held == 0;
+        let mut is_clear = self.held == 0 && !self.is_uneven;
         for queue in route[1..].iter().filter_map(|&link| cx.board.congested(link, class)) {
             is_clear &= queue.passing.get() >= 1.0;
             passage.mark(queue);
@@ -219,10 +222,11 @@ impl Transit {
         for (index, hop) in self.hops.iter_mut().enumerate() {
             let (held, arriving) = (hop.held, passage.arrived);
             let offered = if self.is_uneven { std::mem::take(&mut hop.offered) } else { sent };
-            if held == 0 && arriving == 0 {
+            let link = route[index + 1];
+            if held == 0 && arriving == 0 && offered == 0 {
                 continue;
             }
-            if let Some(queue) = cx.board.congested(route[index + 1], class) {
+            if let Some(queue) = cx.board.congested(link, class) {
                 let is_small = arriving <= queue.max_whole_batch.get();
                 let place = (is_small && arriving > 0)
                     .then(|| mix(cx.step.number << 8 ^ index as u64 ^ salt) % PLACES);
@@ -237,6 +241,7 @@ impl Transit {
                     }
                     (share, None) => part(offered, share).min(arriving),
                 };
+                note_passing(passing, part(offered, queue.passing.get()), (link, class), cx);
                 let earlier_marking = passage.marking;
                 passage.leave(passing, hop.release(queue.head.get()));
                 passage.mark(queue);
@@ -246,7 +251,12 @@ impl Transit {
                     if lost > 0 {
                         let bytes = lost + passage.loss.map_or(0, |it| it.bytes);
                         let share = lost as f64 / arriving as f64;
-                        passage.loss = Some(Loss { bytes, hop: index + 1, share });
+                        passage.loss = Some(Loss {
+                            bytes,
+                            hop: index + 1,
+                            share,
+                            wait: queue.wait_of_headers.get(),
+                        });
                     }
                     staying -= lost;
                 }
@@ -256,7 +266,8 @@ impl Transit {
                     self.may_pause |= queue.may_pause.get()
                         && (self.is_near_xoff || !self.is_uneven || queue.room.get() != u64::MAX);
                 }
-            } else if held > 0 {
+            } else {
+                note_passing(arriving, offered, (link, class), cx);
                 passage.leave(arriving, hop.release(Position::MAX));
             }
             if hop.held != held {
@@ -335,6 +346,17 @@ impl Transit {
             account(&route[index..], class, [hop.held, 0], cx.net, cx.board, Count::add);
         }
         std::mem::take(self).held
+    }
+}
+
+/// Notes that so many bytes are `passing` a link at once, for which it has `counted` so many.
+#[inline]
+fn note_passing(passing: u64, counted: u64, (link, class): (LinkId, u8), cx: &mut Context<'_>) {
+    if passing != counted {
+        cx.changes.add(&cx.board.queue(link, class).uncharged, passing.wrapping_sub(counted));
+        if passing > counted {
+            cx.board.has_uncharged.change_to(link, true);
+        }
     }
 }
 
