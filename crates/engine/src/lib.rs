@@ -114,6 +114,7 @@ pub use processes::{is_left_by_subprocesses, run_subprocesses_as_threads, serve_
 pub use recorder::initial_summary;
 pub use replay::replay;
 pub use spare_cores::{CoreShare, SpareCores, speedup};
+pub use violation::catching_panics;
 pub use window::{OpenWindow, WindowEnd, WindowEvent, run_window};
 
 use recorder::Recorder;
@@ -168,6 +169,7 @@ pub fn write_batches<T, E: From<Error>>(
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().map_err(Error::no_thread)?;
     let recorder =
         Recorder::new(experiment, &output.writer, output.summary).map_err(Error::from)?;
+    let recorder = recorder.of_estimate();
     let (mut batcher, mut written) = (batcher::RecordBatcher::new(recorder, None, &pool), Ok(()));
     let result = simulate(&mut |records| {
         if written.is_ok() {

@@ -130,8 +130,9 @@ impl ModelRun<'_> {
                     wall_seconds: manifest.wall_time.as_secs_f64(),
                     ..summary.clone()
                 };
-                let mut recorder =
-                    Recorder::new(experiment, &output.writer, summary)?.observed_by(self.observer);
+                let mut recorder = Recorder::new(experiment, &output.writer, summary)?
+                    .of_estimate()
+                    .observed_by(self.observer);
                 let should_stop = control.should_stop;
                 let replay =
                     || checkpoints.replay_log(manifest, experiment, &mut recorder, should_stop);
@@ -145,8 +146,9 @@ impl ModelRun<'_> {
                 output.writer.restart()?;
             }
         }
-        let recorder =
-            Recorder::new(experiment, &output.writer, summary.clone())?.observed_by(self.observer);
+        let recorder = Recorder::new(experiment, &output.writer, summary.clone())?
+            .of_estimate()
+            .observed_by(self.observer);
         self.run_from(None, model, recorder, pool)
     }
 

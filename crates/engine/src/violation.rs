@@ -52,7 +52,7 @@ impl Violation {
 /// panics, for example, when a count of bytes would wrap. A node that has panicked must not be run
 /// again.
 #[inline(always)]
-pub(crate) fn catching_panics(work: impl FnOnce() -> Result<(), String>) -> Result<(), String> {
+pub fn catching_panics(work: impl FnOnce() -> Result<(), String>) -> Result<(), String> {
     catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| Err(message_of(panic)))
 }
 

@@ -58,6 +58,7 @@ pub struct WindowMemory {
     bytes: u64,
     /// Its place in the [`Ledger::queue`].
     place: Option<u64>,
+    reservations: u64,
 }
 
 impl Held {
@@ -98,7 +99,7 @@ impl MemoryNeeds {
 
     /// Returns what reserves the memory of this run's windows.
     pub fn of_windows(self) -> WindowMemory {
-        WindowMemory { bytes: self.window_bytes as u64, place: None }
+        WindowMemory { bytes: self.window_bytes as u64, place: None, reservations: 0 }
     }
 
     /// Returns the bytes that this process may use, and that none of its runs has reserved.
@@ -173,8 +174,14 @@ impl WindowMemory {
             return None;
         }
         ledger.queue.remove(&place);
+        self.reservations += 1;
         ledger.growing.push((Instant::now(), self.bytes));
         Some(ledger.reserve(Held { of_windows: self.bytes, ..Held::NOTHING }))
+    }
+
+    /// Returns how many reservations it has made. Each counts against later ones for some time, even if it is dropped at once.
+    pub fn reservations(&self) -> u64 {
+        self.reservations
     }
 
     /// Gives up its place, because the run no longer has a window that could begin.

@@ -104,6 +104,12 @@ impl<'a> Recorder<'a> {
         Self { observer: observer.inspect(|it| it.restart()), ..self }
     }
 
+    /// Tells the recorder that its records are those of another model or of a part of a run, so that no incast is judged by them.
+    pub fn of_estimate(mut self) -> Self {
+        self.condenser.spare_no_incasts();
+        self
+    }
+
     /// Makes the recorder give every message a row, however many there are.
     pub fn with_all_rows(self) -> Self {
         Self { is_condensed: false, ..self }

@@ -8,7 +8,6 @@ use std::collections::VecDeque;
 use fabric_model::Fabric;
 use fabric_model::ids::{MessageId, NodeId, PortId};
 use fabric_model::record::{Event, Record};
-use fabric_model::settings::Engine;
 use fabric_model::units::{Duration, Time};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
@@ -23,6 +22,9 @@ const MAX_SPARED_PATHS: u64 = 8_000_000;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Incasts {
+    /// Whether the records are not those of one whole packet run. Such a run only estimates an incast's answer, and is long
+    /// enough for spared records to fill a disk, so none are spared.
+    pub is_estimate: bool,
     receivers: FxHashMap<NodeId, Receiver>,
     /// How many receivers have an incast, and when the last incast ended.
     under_way: u64,
@@ -43,12 +45,6 @@ struct Receiver {
     last_end: Option<Time>,
 }
 
-/// Returns whether a run spares any records. The other engines only estimate an incast's answer, and their runs
-/// are long enough for such records to fill a disk.
-fn are_spared(fabric: &Fabric) -> bool {
-    fabric.settings.engine == Engine::Packet
-}
-
 fn peer_of(record: &Record, port: PortId, fabric: &Fabric) -> Option<NodeId> {
     Some(fabric.topology.ports(record.node).get(port.index())?.peer)
 }
@@ -56,7 +52,7 @@ fn peer_of(record: &Record, port: PortId, fabric: &Fabric) -> Option<NodeId> {
 impl Incasts {
     pub fn observe(&mut self, record: &Record, fabric: &Fabric) {
         match record.event {
-            Event::Posted { id, dst } if are_spared(fabric) => {
+            Event::Posted { id, dst } if !self.is_estimate => {
                 let receiver = self.receivers.entry(dst).or_default();
                 receiver.awaited.insert(id);
                 if receiver.awaited.len() >= MIN_MESSAGES && !receiver.has_incast {
@@ -94,7 +90,7 @@ impl Incasts {
             Event::PathUsed(_) if !is_kept => false,
             _ => return is_kept,
         };
-        if !are_spared(fabric) || (is_kept && self.waiting.is_empty()) {
+        if self.is_estimate || (is_kept && self.waiting.is_empty()) {
             return is_kept;
         }
         self.waiting.push_back((record.clone(), is_kept));

@@ -125,6 +125,11 @@ fn owner(record: &Record) -> Option<u64> {
 }
 
 impl Condenser {
+    /// Makes it thin the records of incasts as it does all others.
+    pub fn spare_no_incasts(&mut self) {
+        self.incasts.is_estimate = true;
+    }
+
     /// Condenses sorted `records`. It calls `on_paired` for successive parts of them, with the time of
     /// delivery of each message that ends there.
     pub fn condense<'r>(
