@@ -29,6 +29,8 @@ pub struct Observations {
     pub blind_time: Duration,
     /// Whether messages wait for each other, and one can cross the fabric in less than a step.
     pub slows_chains: bool,
+    /// Whether senders wait for credit, and a grant can answer its request in less than a step.
+    pub slows_grants: bool,
     /// The priorities that carry data.
     pub priorities: Vec<Priority>,
     /// The timers of the QPs, each kind once.
@@ -114,6 +116,7 @@ impl Observations {
             step: Duration::from_picos(net.step),
             blind_time: Duration::from_picos(net.step.max(drift)),
             slows_chains: has_chains(net.fabric) && 2 * net.step > shortest_round_trip(net.fabric),
+            slows_grants: net.fabric.needs.granting.is_some() && net.has_acks_within_steps,
             priorities: net.classes.iter().map(|it| it.priority).collect(),
             timers,
             has_disconnected: board.has_disconnected.get(),

@@ -243,13 +243,18 @@ fn offer_finished(
         operations.iter().filter_map(|it| it.time(Status::Finished)).collect();
     if let LoadKind::Collective { bytes, bus_factor, .. } = load.kind {
         let bandwidth = |time| bus_bandwidth(bytes, bus_factor, time).0;
-        for (metric, figure) in [
-            (Metric::CollectiveTime, times.mean().map(f64::from)),
-            (Metric::BusBandwidth, times.mean().map(bandwidth)),
-            (Metric::BusBandwidthMin, times.max().map(bandwidth)),
+        let (fastest, highest) = (times.min().map(f64::from), times.min().map(bandwidth));
+        for (metric, figure, best) in [
+            (Metric::CollectiveTime, times.mean().map(f64::from), fastest),
+            (Metric::BusBandwidth, times.mean().map(bandwidth), highest),
+            (Metric::BusBandwidthMin, times.max().map(bandwidth), highest),
         ] {
             if let Some(figure) = figure {
-                worst.offer_from(metric, Some(&load.tag), figure, || source.clone());
+                let neighbours = best.map(|it| [Figure(it); 2]);
+                worst.offer_from(metric, Some(&load.tag), figure, || Provenance {
+                    neighbours,
+                    ..source.clone()
+                });
             }
         }
     } else if load.kind == LoadKind::Writes {

@@ -19,7 +19,7 @@ use fabric_records::{Engine, Estimate, LoadKind, Summary};
 use cores::Subject;
 pub use cores::{fluid_error_of_transfers, rests_on_few_operations};
 pub use gaps::Stall;
-pub use seams::{DEFAULT_SPAN_NS, offset_at_full_coverage};
+pub use seams::offset_at_full_coverage;
 pub use widths::{Evidence, Width};
 
 use crate::{Better, Figure, Metric, MetricKey, Metrics, Provenance, Provenances, Unit};
@@ -58,15 +58,19 @@ pub fn apply(run: &Summary, measured: Metrics, sources: &mut Provenances) -> Met
     let sampled = |key: &MetricKey| run.sampling.as_ref()?.estimates.get(&key.to_string());
     let mut intervals = BTreeMap::new();
     for (key, fluid) in measured.iter() {
+        let tag = sources.get(key).map_or(key.load.clone(), |it| it.load.clone());
+        let of_collectives =
+            sources.get(&MetricKey { load: tag.clone(), metric: Metric::CollectiveTime });
+        let fastest_ns = of_collectives.and_then(|it| Some(it.neighbours?[0].0));
         let of_load = || Provenance { load: key.load.clone(), ..Provenance::default() };
         let source = sources.entry(key.clone()).or_insert_with(of_load);
-        let tag = source.load.clone();
         let neighbours = source.neighbours.map(|ends| ends.map(|it| it.0));
         let subject = Subject {
             metric: key.metric,
             tag: tag.as_deref(),
             fluid,
             neighbours,
+            fastest_ns,
             all: &measured,
             run,
         };
@@ -136,23 +140,22 @@ fn before_gaps(
             None => (fluid_core(subject), 0.0, false),
         },
     };
-    let load @ (busy_ns, duty) = (subject.busy_ns(), subject.duty());
     // Collectives that overlap pass their skew on, and a window inherits that.
-    let is_tested = is_tested && duty <= 1.0;
-    let of =
-        |engine| Width::of((engine, subject.metric_of_width()), load, run.estimation.as_deref());
-    let width = of(source.basis)
-        .filter(|it| is_tested || !it.is_for_any_run())
-        .or_else(|| of(Engine::Fluid));
-    let has_luck = width.is_none_or(Width::is_for_any_run);
-    let core = subject.core(figure, ends, has_luck).map(Figure);
-    let evidence =
-        Evidence { core, network_share: subject.network_share(), spread, is_tested, busy_ns, duty };
+    let is_tested = is_tested && !subject.may_overlap();
+    // The spread of tested collectives has how uneven they are.
+    let subject = match is_tested && subject.fastest_ns.is_some() {
+        true => Subject { neighbours: None, fastest_ns: None, ..subject },
+        false => subject,
+    };
+    let engine = if is_tested { Engine::Sampled } else { Engine::Fluid };
+    let width = Width::of((engine, subject.metric_of_width()), run.estimation.as_deref());
+    let core = subject.core(figure, ends, true).map(Figure);
+    let evidence = Evidence { core, network_share: subject.network_share(), spread, is_tested };
     (source.evidence, source.confidence) = (Some(evidence), width.map(|it| it.confidence));
     let [low, high] = width.map_or([0.0, f64::INFINITY], |it| evidence.ends(it));
     // A peak is one moment's meeting of bursts, which need not meet with packets. Only a window can show that they do.
     let is_unseen_peak = sampled.is_none() && subject.metric.unit() == Unit::Bytes;
-    ([if is_unseen_peak { 0.0 } else { low }, high], has_luck.then_some(figure))
+    ([if is_unseen_peak { 0.0 } else { low }, high], Some(figure))
 }
 
 /// Returns the interval of a fluid figure whose error is no factor, because it can be nothing under one engine only.
@@ -267,7 +270,7 @@ mod tests {
 
     #[test]
     fn the_interval_of_the_whole_run_reaches_as_far_as_that_of_a_load_that_had_no_window() {
-        let width = Width::of((Engine::Fluid, Metric::ReadP99), (0.0, 0.0), None).unwrap();
+        let width = Width::of((Engine::Fluid, Metric::ReadP99), None).unwrap();
         let [low, high] = interval(crate::BUILD, Some(Estimation::default()));
         assert!(low == 9.0 && high > 11.0);
         assert!((high / 8.0 - (width.usual * width.reach).exp()).abs() < 1e-9);

@@ -35,6 +35,9 @@ pub struct Provenance {
     pub unbounded: Option<String>,
     /// If the figure is an estimate of a median, the fluid model's 45th and 55th percentile, or else the samples on each
     /// side of it. They are far apart if half of the samples are slow, and a few then decide the median.
+    ///
+    /// If it is an estimate of collectives, both are the figure of the fastest. The others have mostly met other loads, or kept the
+    /// rates that such a meeting left, and packets need not have those meetings.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub neighbours: Option<[Figure; 2]>,
     /// The tag of the load that has this figure.

@@ -15,7 +15,7 @@ pub struct Estimation {
     /// The time that the slowest link would take to send the deepest queue.
     #[serde(default)]
     pub longest_queueing_ns: u64,
-    /// How many hosts the fabric has. The errors of estimates were measured by that, and by the next field.
+    /// How many hosts the fabric has.
     #[serde(default)]
     pub hosts: u32,
     /// The built-in scheme or the plug-in that the run's scheme is based on.
@@ -24,6 +24,9 @@ pub struct Estimation {
     /// The timeout that a link which fails can cost a load. The gaps have it only if it is likely enough to matter for a mark.
     #[serde(default)]
     pub possible_timeout_ns: u64,
+    /// How the fluid model has broken physics in this run, if it has. That is a bug, and a gap leaves every figure open.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub breach: Option<String>,
     /// What packets can do in this run, and the estimates do not show.
     pub gaps: Vec<Gap>,
     /// The percentiles of reads and writes that waits behind other loads can decide, by the key of their figure.
@@ -84,8 +87,7 @@ pub enum Effect {
     Worse,
     /// They can be better by any amount.
     Better,
-    /// They can be worse or better by any amount, except for a figure that has the width of halls. That width was measured with
-    /// such gaps.
+    /// Only the runs of commit 265ee6e6 have this. It is kept so that they can be read.
     OutsideHalls,
     /// Ports can be paused, even if no pause was seen.
     Pauses,

@@ -24,3 +24,14 @@ impl From<Invalid> for Error {
         Self::Refused(invalid.to_string())
     }
 }
+
+/// Does some `work` that runs the fluid model. A plug-in that breaks a rule unwinds, which then ends only its own run.
+pub(crate) fn catching_panics<T>(work: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
+    let mut result = None;
+    let caught = fabric_engine::catching_panics(|| {
+        result = Some(work());
+        Ok(())
+    });
+    caught.map_err(fabric_engine::Error::InvariantViolated)?;
+    result.expect("the work has ended")
+}

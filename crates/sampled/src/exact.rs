@@ -1,4 +1,4 @@
-//! A sampled run whose verdict is unsure is done again with every packet, if `max_exact_work` pays for that.
+//! A sampled run that does not surely pass is done again with every packet, if `max_exact_work` pays for that.
 //!
 //! The packet run then takes the estimate's place in the folder. It has checkpoints of its own, so a run that was killed in it
 //! does not estimate again. See `journal/1381-going-on-until-it-is-known.md`.
@@ -6,7 +6,7 @@
 use fabric_engine::{Attempts, Checkpoints, Placement, RunOutput};
 use fabric_measure::{Metric, Metrics, Provenances, Requirement, RequirementStatus};
 use fabric_model::Census;
-use fabric_records::{Records, Run, Status, Summary};
+use fabric_records::{Engine, Records, Run, Status, Summary};
 
 use crate::budget::Budget;
 use crate::cost::seconds_with_packets;
@@ -51,12 +51,25 @@ impl Simulation<'_> {
     }
 }
 
-/// Returns whether it is unsure that a run passes. If it surely misses one of the `requirements`, no other mark can change that.
+/// Returns whether packets could still change whether a run passes.
+///
+/// A failure takes a scheme out of the choice, so one that is only estimated must be confirmed. If packets have shown that the run
+/// misses one of the `requirements`, no other mark can change that.
 fn is_open(requirements: &[Requirement], metrics: &Metrics, sources: &Provenances) -> bool {
     let has_gap =
         |metric: Metric| sources.get(&metric.into()).is_some_and(|it| it.unbounded.is_some());
     let of_delivery = [Metric::Deadlocks, Metric::Undelivered].into_iter().any(has_gap);
-    let marks = requirements.iter().map(|it| metrics.mark(it, sources));
-    marks.chain(of_delivery.then_some(RequirementStatus::Unsure)).max()
-        == Some(RequirementStatus::Unsure)
+    let mark = |it: &Requirement| metrics.mark(it, sources);
+    // Only packets show that there are drops, and only they know a figure exactly.
+    let is_shown = |it: &Requirement| {
+        let Some(source) = sources.get(&it.key()).filter(|it| it.evidence.is_none()) else {
+            return false;
+        };
+        let is_of_drops = matches!(it.metric, Metric::Overflow | Metric::Drops);
+        mark(it) == RequirementStatus::Fail
+            && source.basis == Engine::Sampled
+            && (is_of_drops || source.interval.is_some_and(|[low, high]| low == high))
+    };
+    (of_delivery || requirements.iter().any(|it| mark(it) != RequirementStatus::Pass))
+        && !requirements.iter().any(is_shown)
 }

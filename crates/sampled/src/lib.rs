@@ -51,6 +51,7 @@ mod window;
 
 pub use cost::Cost;
 pub use error::Error;
+pub use gaps::inputs::Inputs;
 pub use run::{Simulation, check_engine, run, run_as_large, useful_threads};
 pub use sample::Sample;
 pub use task::{WindowExecutor, WindowTask};

@@ -21,6 +21,7 @@ use crate::fluid_pass::{FluidPass, Notes};
 use crate::gaps::{self, Evidence};
 use crate::sample::{Sample, Window};
 use crate::sampler::{Means, Sampler};
+use crate::share_done::ShareDone;
 use crate::span::Span;
 use crate::survey::Survey;
 use crate::task::{WindowExecutor, WindowTask};
@@ -177,8 +178,7 @@ impl Simulation<'_> {
         };
         let initial = output.summary.clone();
         let summary = recording.record(&mut pass, &mut output)?;
-        let stages = pass.share.stages(pass.sampler.seconds());
-        let FluidPass { notes, sampler, usage, waits, exposure, .. } = &mut pass;
+        let FluidPass { notes, sampler, usage, waits, exposure, share, .. } = &mut pass;
         sampler.end_pass();
         output.writer.finish_with(summary, |run| {
             let mut summary = run.summary.clone();
@@ -187,14 +187,21 @@ impl Simulation<'_> {
                 let (meter, waits) = (exposure.as_ref(), waits.as_ref());
                 let waiting =
                     &waits.map(|it| it.of_percentiles(&summary.loads)).unwrap_or_default();
-                let evidence =
-                    Evidence { experiment, usage, meter, waiting, survey: None, samples: &[] };
+                let evidence = Evidence {
+                    experiment,
+                    usage,
+                    meter,
+                    waiting,
+                    survey: None,
+                    samples: &[],
+                    seams: &[],
+                };
                 summary.estimation = Some(Box::new(gaps::find(&evidence)));
                 if let Some(notes) = notes {
                     let mut run = run;
                     run.summary = summary.clone();
                     let windows =
-                        self.sample(run.clone(), (notes, evidence), &solos, sampler, stages);
+                        self.sample(run.clone(), (notes, evidence), &solos, sampler, share);
                     summary = with_windows(summary, initial, windows)?;
                     run.summary = summary.clone();
                     if self.needs_exact_run(&run, notes.budget)? {
@@ -216,8 +223,9 @@ impl Simulation<'_> {
         (notes, evidence): (&Notes, Evidence<'_>),
         solos: &[(Window, f64)],
         sampler: &mut Sampler<'_, '_>,
-        [pass, first]: [f64; 2],
+        share: &ShareDone,
     ) -> Result<(Combined, Estimation), Error> {
+        let [pass, first] = share.stages(sampler.seconds());
         let Self { experiment, requirements, control, .. } = *self;
         let Notes { budget, survey, early, .. } = notes;
         run.summary.engine = Some(fabric_records::Engine::Fluid);
@@ -245,11 +253,12 @@ impl Simulation<'_> {
         let mut choose = |lists, transmissions: f64| {
             if can_look_back { chooser.choose(lists, transmissions) } else { Vec::new() }
         };
-        let mut round = |chosen: Vec<Window>, [from, until]: [f64; 2]| {
+        let mut round = |chosen: Vec<Window>, shares: Option<[f64; 2]>| {
             for window in chosen {
                 sampler.add(notes.task(&window));
                 windows.push(window);
             }
+            let [from, until] = shares.unwrap_or([share.with_further(sampler.seconds()), 1.0]);
             let on_progress = &|done: f64| (control.on_progress)(from + done * (until - from));
             sampler.wait(&RunControl { on_progress, ..*control })?;
             windows.sort_by_key(|window| window.span);
@@ -270,22 +279,22 @@ impl Simulation<'_> {
             budget.asked * survey.transmissions(),
         );
         let left = (all - spent).max(all * MIN_LATE_SHARE);
-        let mut outcome = round(choose(candidates::of(&fluid, &keys), left), [pass, first])?;
+        let mut outcome = round(choose(candidates::of(&fluid, &keys), left), Some([pass, first]))?;
         let unsure = unsure_keys(requirements, &outcome.0.0.sources);
         if !unsure.is_empty() {
             let mut lists = candidates::of(&fluid, &unsure);
             lists.retain(|list| list.is_decisive);
-            outcome = round(choose(lists, all * SHARE_FOR_UNSURE), [first, 1.0])?;
+            outcome = round(choose(lists, all * SHARE_FOR_UNSURE), Some([first, 1.0]))?;
         }
         let unsure = unsure_keys(requirements, &outcome.0.0.sources);
         if let Some(recheck) = recheck_of_operations(&unsure, &outcome.0.0.sources, &fluid, *budget)
         {
-            outcome = round(vec![recheck], [1.0; 2])?;
+            outcome = round(vec![recheck], None)?;
         }
         let limits_drops =
             keys.iter().any(|it| matches!(it.metric, Metric::Overflow | Metric::Drops));
         match outcome {
-            (_, Some(recheck)) if limits_drops => Ok(round(vec![recheck], [1.0; 2])?.0),
+            (_, Some(recheck)) if limits_drops => Ok(round(vec![recheck], None)?.0),
             (combined, _) => Ok(combined),
         }
     }

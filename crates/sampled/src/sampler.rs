@@ -102,7 +102,9 @@ impl<'scope, 'env> Sampler<'scope, 'env> {
     pub fn add(&mut self, task: WindowTask) {
         self.given += task.cost;
         if self.sample_of(&task.window).is_none() {
-            self.waiting.insert(self.waiting.partition_point(|it| it.cost < task.cost), task);
+            // The largest window goes first. Spans go in order of time, since each is joined only after all before it.
+            let is_later = |it: &WindowTask| task.bounds.is_none() && it.cost < task.cost;
+            self.waiting.insert(self.waiting.partition_point(is_later), task);
         }
     }
 
@@ -121,12 +123,13 @@ impl<'scope, 'env> Sampler<'scope, 'env> {
     pub fn poll(&mut self) {
         self.collect();
         let (mut begun, pool) = (Vec::new(), self.cores.pool());
-        // The largest goes first. All have their shares before any begins, so that the first does not take every core.
+        // All have their shares before any begins, so that the first does not take every core.
         while let Some(task) = self.waiting.last().filter(|_| self.failure.is_none()) {
             let means = match &mut self.memory {
                 Some(memory) => {
-                    let Some(memory) = memory.try_reserve() else { break };
+                    // A reservation counts for some time after it is dropped, so none is made without a core.
                     let Some(cores) = pool.try_share(self.useful_cores) else { break };
+                    let Some(memory) = memory.try_reserve() else { break };
                     cores.expect(seconds_of_window(task.cost));
                     Some((cores, memory))
                 }
@@ -312,5 +315,61 @@ impl Drop for Sampler<'_, '_> {
     fn drop(&mut self) {
         self.means.is_over.store(true, Ordering::Relaxed);
         self.means.executor.inspect(|it| it.windows_have_ended());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use fabric_engine::SpareCores;
+    use fabric_scenario::{Request, Scenario};
+
+    use super::*;
+    use crate::budget::Budget;
+    use crate::full_coverage::Bounds;
+    use crate::span::Span;
+
+    /// Gives `test` a sampler whose run has the only core.
+    fn without_a_core(test: impl FnOnce(&mut Sampler<'_, '_>)) {
+        let text = "engine = 'sampled'\ncoverage = '10%'\ntopology = { kind = 'star', hosts = 4 }\ntraining = [{ ranks = 4, bytes = '64MiB' }]";
+        let request = Request { text: Some(text.to_owned()), ..Request::default() };
+        let experiment = &Scenario::load(&request).unwrap().build("dcqcn", 1).unwrap();
+        let memory = Budget::of(experiment).map(|it| it.memory);
+        let (should_stop, is_over) = (&false.into(), false.into());
+        let means =
+            &Means { experiment, executor: None, checkpoints: None, memory, should_stop, is_over };
+        std::thread::scope(|scope| {
+            test(&mut Sampler::new(scope, means, SpareCores::default().share(1, 1)))
+        });
+    }
+
+    fn task(from_ns: u64, cost: f64, bounds: Option<Bounds>) -> WindowTask {
+        let window = Window { span: Span::of_nanos(from_ns, from_ns + 1), purpose: String::new() };
+        WindowTask { start: [].into(), window, required_tags: Vec::new(), cost, share: 1.0, bounds }
+    }
+
+    #[test]
+    fn spans_begin_in_order_of_time_and_windows_with_the_largest() {
+        for (bounds, order) in [(Some(Bounds::default()), [0, 1, 2]), (None, [1, 2, 0])] {
+            without_a_core(|sampler| {
+                (0..)
+                    .zip([1.0, 9.0, 5.0])
+                    .for_each(|(from, cost)| sampler.add(task(from, cost, bounds)));
+                assert!(
+                    sampler.waiting.iter().rev().map(|it| it.window.span.from.as_nanos()).eq(order)
+                );
+            });
+        }
+    }
+
+    #[test]
+    fn a_window_that_has_no_core_reserves_no_memory() {
+        without_a_core(|sampler| {
+            sampler.add(task(0, 1.0, None));
+            (0..1000).for_each(|_| sampler.poll());
+            assert_eq!(
+                (sampler.waiting.len(), sampler.memory.as_ref().unwrap().reservations()),
+                (1, 0)
+            );
+        });
     }
 }

@@ -83,6 +83,12 @@ impl ShareDone {
         [done, (1.0 - self.second_round() / all).max(done)]
     }
 
+    /// Returns the share that is done once `windows` have been chosen for which the [stages](Self::stages) left no room. It then
+    /// goes back, since few runs have such a window, and that can take longer than all the rest.
+    pub fn with_further(&self, windows: WindowSeconds) -> f64 {
+        1.0 - windows.left / (self.pass + windows.given)
+    }
+
     fn second_round(&self) -> f64 {
         if self.can_look_back { SHARE_OF_SECOND_ROUND * self.least } else { 0.0 }
     }

@@ -59,16 +59,24 @@ pub(crate) struct BusyTimes {
     /// A time is kept whenever the transfers have added up to this much more.
     stride: Duration,
     to_next: Duration,
+    /// When the last transfer ended.
+    until: Time,
 }
 
 impl Default for BusyTimes {
     fn default() -> Self {
-        Self { times: Vec::new(), stride: Duration::from_micros(1), to_next: Duration::ZERO }
+        Self {
+            times: Vec::new(),
+            stride: Duration::from_micros(1),
+            to_next: Duration::ZERO,
+            until: Time::ZERO,
+        }
     }
 }
 
 impl BusyTimes {
     fn add(&mut self, mut span: Span) {
+        self.until = self.until.max(span.until);
         while span.length() > self.to_next {
             span.from = span.from + self.to_next;
             self.times.push(span.from);
@@ -120,6 +128,11 @@ impl Survey {
     /// Returns whether it is known that no message with this `tag` has crossed the network.
     pub fn is_off_network(&self, tag: u32) -> bool {
         tag < MAX_TAGS && self.busy_times.get(tag as usize).is_none_or(|it| it.times.is_empty())
+    }
+
+    /// Returns whether messages with this `tag` may have been on the network at this time or later.
+    pub fn may_be_busy(&self, tag: u32, from: Time) -> bool {
+        tag >= MAX_TAGS || self.busy_times.get(tag as usize).is_some_and(|it| it.until > from)
     }
 
     /// Returns the transmissions of data packets in the whole run. Budgets and coverage are counted in these.

@@ -114,6 +114,15 @@ impl WindowTask {
         threads: &CoreShare,
         should_stop: &AtomicBool,
     ) -> Result<Sample, Error> {
+        crate::error::catching_panics(|| self.simulate(experiment, threads, should_stop))
+    }
+
+    fn simulate(
+        &self,
+        experiment: &Experiment,
+        threads: &CoreShare,
+        should_stop: &AtomicBool,
+    ) -> Result<Sample, Error> {
         if let Some(tag) = self.window.solo_tag() {
             return crate::solo::run(tag, experiment, threads, should_stop);
         }

@@ -45,6 +45,17 @@ enum Suite {
     Corpus(CorpusArgs),
     /// Measure the errors of those engines, and print the table that gives their intervals a width
     Intervals(IntervalsArgs),
+    /// Print the table of the settings, loads, faults and fabrics on which those errors are measured
+    Inputs(InputsArgs),
+}
+
+#[derive(clap::Args)]
+struct InputsArgs {
+    /// A folder of halls, such as validation/halls/first
+    folder: PathBuf,
+    /// How many small scenarios to draw besides
+    #[arg(long, value_name = "N", default_value_t = 2000)]
+    scenarios: u32,
 }
 
 #[derive(clap::Args)]
@@ -182,6 +193,7 @@ impl Args {
             Some(Suite::Fluid(args)) => args.threads,
             Some(Suite::Corpus(args)) => args.threads,
             Some(Suite::Intervals(args)) => args.threads,
+            Some(Suite::Inputs(_)) => None,
             None => self.threads,
         }
     }
@@ -195,6 +207,10 @@ pub fn validate(args: Args) -> Outcome {
         Some(Suite::Fluid(args)) => against_packets(args),
         Some(Suite::Corpus(args)) => against_corpus(args),
         Some(Suite::Intervals(args)) => measure_intervals(args),
+        Some(Suite::Inputs(InputsArgs { folder, scenarios })) => {
+            let corpus = fluid::corpus::Corpus::open(&folder)?;
+            print_line(fluid::inputs::table(&corpus, small_scenarios(scenarios))?.trim_end())
+        }
         None => against_hpcc_ns3(args),
     }
 }
@@ -262,7 +278,7 @@ fn measure_intervals(args: IntervalsArgs) -> Outcome {
     })?;
     let small = fluid::widths::kept(file("small.json").as_deref(), || {
         let bar = Bars::default().add("small scenarios".to_owned());
-        let (numbers, on_progress) = (1001..1001 + u64::from(scenarios), &|it| bar.set(it));
+        let (numbers, on_progress) = (small_scenarios(scenarios), &|it| bar.set(it));
         match full_coverage {
             true => fluid::full_coverage::observe_small(numbers, threads, on_progress),
             false => fluid::observe_mixed(numbers, COVERAGE, threads, on_progress),
@@ -272,9 +288,20 @@ fn measure_intervals(args: IntervalsArgs) -> Outcome {
     print_line(table(&halls, &small).trim_end())
 }
 
+/// Returns the numbers of the small scenarios on which the widths are measured.
+fn small_scenarios(count: u32) -> std::ops::Range<u64> {
+    1001..1001 + u64::from(count)
+}
+
 fn exit_of(cases: &[fluid::Case]) -> Exit {
     let mut figures = cases.iter().flat_map(|case| &case.figures);
-    if figures.any(fluid::Comparison::is_contradicted) { Exit::Failed } else { Exit::Done }
+    if figures.any(fluid::Comparison::is_contradicted)
+        || cases.iter().any(|it| !it.breaches.is_empty())
+    {
+        Exit::Failed
+    } else {
+        Exit::Done
+    }
 }
 
 fn against_hardware(args: HardwareArgs) -> Outcome {

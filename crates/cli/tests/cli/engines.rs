@@ -49,7 +49,7 @@ fn a_fluid_run_is_an_estimate_and_claims_no_promise() {
 fn a_sampled_run_claims_the_promises_only_for_its_windows() {
     let test_dir = TestDir::with_scenario(SCENARIO);
     test_dir
-        .call("run scenario.toml --coverage 30% --out o")
+        .call("run scenario.toml --coverage 30% --set requirements.read_p50=any --out o")
         .exits(0)
         .prints("from the sampled engine");
     assert_eq!(test_dir.run_folder("o", "dcqcn", 1).summary()["engine"], "sampled");

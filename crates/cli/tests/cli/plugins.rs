@@ -38,6 +38,10 @@ pub fn build_mine(test_dir: &TestDir, functions: &str) {
     build(&test_dir.path("mine.c"), &test_dir.path("mine.wasm"), &["-Wl,--allow-undefined"]);
 }
 
+fn json_of(ended: crate::harness::Ended) -> serde_json::Value {
+    serde_json::from_str(&ended.stdout).unwrap()
+}
+
 pub fn on_ack(body: &str) -> String {
     format!("void on_ack(QP, const struct fb_ack *ack) {{ {body} }}")
 }
@@ -168,6 +172,31 @@ fn a_law_that_misbehaves_ends_only_its_own_run_under_the_other_engines_too() {
 }
 
 #[test]
+fn a_law_that_fails_ends_only_its_own_sampled_run() {
+    let test_dir = TestDir::with_scenario(
+        "topology = { kind = 'clos', hosts_per_leaf = 16, leaves = 4, spines = 4 }
+         switch.buffer = '16MB'
+         training = [{ ranks = 16, bytes = '8MiB', iterations = 2 }]
+         reads = [{ servers = 32, clients = 4, count = 8, in_turn = true, bytes = '256KiB', within = '2ms' }]
+         requirements = { read_p99 = 'under 1.6ms', bus_bandwidth = 'over 4GB/s' }",
+    );
+    build_mine(
+        &test_dir,
+        "void declare_needs(struct fb_needs *n) {
+             *n = (struct fb_needs){.ecn_kmin = 100000, .ecn_kmax = 400000, .ecn_pmax = 0.2, .cnps = true, .cnp_interval = 10 * FB_US};
+         }
+         void on_cnp(QP) { if (++s->count > 20) __builtin_trap(); }",
+    );
+    for coverage in ["100", "10"] {
+        let command = format!(
+            "run scenario.toml --scheme mine.wasm,dcqcn --out {coverage} --coverage {coverage}%"
+        );
+        test_dir.call(&command).exits(3).complains("`on_cnp` trapped");
+        assert_eq!(test_dir.run_folder(coverage, "dcqcn", 1).summary()["status"], "finished");
+    }
+}
+
+#[test]
 fn the_fluid_engine_gives_a_law_its_packets_its_rare_acks_and_any_window() {
     let start = "void declare_needs(struct fb_needs *needs) { needs->ack_every = 256; }
                  void on_start(QP) { qp->rate = qp->line_rate / 8; }";
@@ -189,6 +218,47 @@ fn the_fluid_engine_gives_a_law_its_packets_its_rare_acks_and_any_window() {
         });
         assert!((fluid / packet - 1.0).abs() < 0.1, "{fluid} for {packet} with {functions}");
     }
+}
+
+#[test]
+fn the_fluid_engine_gives_each_of_a_laws_packets_its_own_time_and_its_own_probe() {
+    let test_dir = TestDir::with_scenario(
+        "topology = { kind = 'star', hosts = 2 }\nreads = [{ servers = '1', clients = '0', bytes = '8MiB' }]",
+    );
+    let after_a_break = "void on_sent(QP, uint64_t bytes) {
+        qp->rate = qp->now / 1000 - s->count > 3000 ? qp->line_rate / 4 : qp->line_rate;
+        s->count = qp->now / 1000;
+    }";
+    let by_probes = "void on_start(QP) { qp->rate = qp->line_rate / 10; }
+        void on_sent(QP, uint64_t bytes) { qp->wants_rtt = true; }
+        void on_rtt(QP, uint64_t rtt) { qp->rate = qp->rate < qp->line_rate / 1.01 ? qp->rate * 1.01 : qp->line_rate; }";
+    for (number, law) in [after_a_break, by_probes].into_iter().enumerate() {
+        build_mine(&test_dir, law);
+        let [packets, fluid] = ["packet", "fluid"].map(|engine| {
+            let out = format!("{engine}-{number}");
+            let command = format!(
+                "run scenario.toml --scheme mine.wasm --engine {engine} --json --out {out}"
+            );
+            json_of(test_dir.call(&command).exits(0))["runs"][0]["metrics"]["read_max"]
+                .as_f64()
+                .unwrap()
+        });
+        assert!((fluid / packets - 1.0).abs() < 0.1, "{fluid} for {packets} under {law}");
+    }
+}
+
+#[test]
+fn no_estimate_of_a_law_is_sure() {
+    let test_dir = TestDir::with_scenario(&format!("{INCAST}[requirements]\nread_p99 = \"1s\"\n"));
+    build_mine(&test_dir, "void on_cnp(QP) { qp->window = 4096; }");
+    let verdict = json_of(
+        test_dir
+            .call("run scenario.toml --scheme mine.wasm --engine fluid --set switch.queue_limit=none --json --out o")
+            .exits(0),
+    );
+    let judged = &verdict["verdict"]["standings"][0]["requirements"][0];
+    assert_eq!(judged["mark"], "unsure");
+    assert!(judged["source"]["unbounded"].as_str().unwrap().contains("a plug-in"), "{judged}");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //! Each allowance here follows from the run's own figures. The measured [widths](super::widths) come on top.
 
 use fabric_records::{Engine, Load, LoadKind, Summary};
+use itertools::Itertools;
 
 use super::widths::Width;
 use crate::{Metric, MetricKey, Metrics, Unit};
@@ -19,6 +20,8 @@ pub(super) struct Subject<'a> {
     pub fluid: f64,
     /// See [`crate::Provenance::neighbours`].
     pub neighbours: Option<[f64; 2]>,
+    /// The time of the fastest collective of its load, if that has any.
+    pub fastest_ns: Option<f64>,
     pub all: &'a Metrics,
     pub run: &'a Summary,
 }
@@ -72,30 +75,27 @@ impl<'a> Subject<'a> {
         parts.into_iter().filter_map(|it| self.sibling(it)).reduce(f64::max)
     }
 
-    /// See [`super::Evidence::network_share`].
+    /// See [`super::Evidence::network_share`]. All that the slowest iteration has beyond the mean may be the network's.
     pub fn network_share(self) -> f64 {
-        let is_iteration = matches!(self.metric, Metric::IterationTime | Metric::IterationP99);
-        let share = self.communication_ns().filter(|_| is_iteration).map(|it| it / self.fluid);
+        let beyond_mean = match self.metric {
+            Metric::IterationTime => 0.0,
+            Metric::IterationP99 => self.fluid - self.sibling(Metric::IterationTime).unwrap_or(0.0),
+            _ => return 1.0,
+        };
+        let share = self.communication_ns().map(|it| (it + beyond_mean.max(0.0)) / self.fluid);
         share.filter(|it| it.is_normal()).map_or(1.0, |it| it.min(1.0))
     }
 
-    /// See [`super::Evidence::duty`].
-    pub fn duty(self) -> f64 {
+    /// Returns whether a job's collective can begin before its last has ended. If unlike jobs share the tag, its worst collective
+    /// and its worst iteration may be of different ones, and so do not tell.
+    pub fn may_overlap(self) -> bool {
         let times = self.communication_ns().zip(self.sibling(Metric::IterationTime));
-        times.map(|(own, all)| own / all).filter(|it| it.is_finite()).unwrap_or_default()
-    }
-
-    /// See [`super::Evidence::busy_ns`].
-    pub fn busy_ns(self) -> f64 {
-        let operations = self.loads().map(|it| it.operations).min().unwrap_or(1);
-        let each = [Metric::ReadP50, Metric::WriteP50].into_iter().find_map(|it| self.sibling(it));
-        let busy = self.communication_ns().filter(|_| !is_of_operations(self.metric)).or(each);
-        busy.filter(|it| it.is_finite() && self.tag.is_some())
-            .map_or(0.0, |it| it * operations as f64)
+        let are_alike = self.loads().map(|it| (&it.kind, it.operations)).all_equal();
+        times.is_some_and(|(own, all)| own > all || !are_alike)
     }
 
     /// Returns the core of a `figure`, for which windows have already left open all that is between these `ends`.
-    /// It `has_luck` unless its width was measured on halls, whose errors include theirs.
+    /// It `has_luck` unless it is a share or a count, or all its traffic has had packets.
     pub fn core(self, figure: f64, ends: [f64; 2], has_luck: bool) -> [f64; 2] {
         // What a few windows have corrected may have been their own luck.
         let luck = [
@@ -103,6 +103,7 @@ impl<'a> Subject<'a> {
             self.neighbours,
             self.at_any_time(figure),
             self.with_skew(figure),
+            self.with_fastest(),
         ];
         let luck = luck.map(|it| it.filter(|_| has_luck));
         let others = [self.with_waits(figure), self.on_any_critical_path()];
@@ -158,6 +159,12 @@ impl<'a> Subject<'a> {
             .then(|| [0.0, times.iter().sum()])
     }
 
+    /// An iteration of `[[training]]` is as much shorter as its collective can be.
+    fn with_fastest(self) -> Option<[f64; 2]> {
+        let saved = self.sibling(Metric::CollectiveTime)? - self.fastest_ns?;
+        (self.metric == Metric::IterationTime).then_some([self.fluid - saved; 2])
+    }
+
     /// A checkpoint is timed from the start of its first rank, and each rank starts when its own iteration ends. With packets
     /// those starts can be nearer together or further apart, by as much as an iteration can be off.
     fn with_skew(self, figure: f64) -> Option<[f64; 2]> {
@@ -172,6 +179,6 @@ impl<'a> Subject<'a> {
 
 /// Returns the factor by which the fluid model may be off in the time of a large transfer, in any run.
 pub fn fluid_error_of_transfers() -> f64 {
-    let width = Width::of((Engine::Fluid, Metric::CollectiveTime), (0.0, 0.0), None);
+    let width = Width::of((Engine::Fluid, Metric::CollectiveTime), None);
     width.map_or(f64::INFINITY, |it| libm::exp(it.usual * it.reach))
 }

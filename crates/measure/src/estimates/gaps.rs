@@ -47,8 +47,6 @@ pub(super) fn widen<'a>(
                     let of = (source.load.as_deref(), key.metric);
                     with_luck(figure, ns as f64, of, figures, run).unwrap_or(ends)
                 }
-                // Of the figures that have a width, only those of halls need no allowance for luck.
-                (Effect::OutsideHalls, None) if source.evidence.is_some() => ends,
                 (Effect::Stall { .. }, _) => {
                     reach(effect, unstalled, key.metric, source, figures, run)
                 }
@@ -89,8 +87,7 @@ fn counts(metric: Metric, effect: Effect) -> bool {
         Effect::Undelivered => metric == Metric::Undelivered,
         Effect::Deadlocks => metric == Metric::Deadlocks,
         Effect::Pauses => metric == Metric::PauseFrames,
-        Effect::Stall { .. } | Effect::Luck { .. } | Effect::Worse | Effect::Better => false,
-        Effect::OutsideHalls => false,
+        _ => false,
     }
 }
 
@@ -111,14 +108,13 @@ fn reach(
     let (worse, better) = if metric.better() == Better::Lower { (up, down) } else { (down, up) };
     match (effect, metric) {
         _ if counts(metric, effect) => up,
-        (Effect::Better | Effect::OutsideHalls, TrimmedPackets) => down,
+        (Effect::Better, TrimmedPackets) => down,
         (_, Overflow | Drops | TrimmedPackets | Undelivered | Deadlocks) => ends,
         _ if is_of_pauses && run.lossless_priorities.is_empty() => ends,
         (Effect::Worse, _) => worse,
         (Effect::Better, _) => better,
-        (Effect::OutsideHalls, _) => [0.0, most],
-        // A port stays paused until its own bytes leave, and those can be anywhere in a queue.
-        (Effect::Pauses, LongestPause) => up,
+        // A port stays paused until its own bytes leave, and those can be anywhere in a queue. One pause can be all of a transfer's time.
+        (Effect::Pauses, LongestPause | PausedShare | PausedShareMax | VictimShare) => up,
         (
             Effect::Stall { percentiles: Some([median, p99, max]), .. },
             ReadP50 | ReadP99 | ReadMax | WriteP50 | WriteP99 | WriteMax,
@@ -155,7 +151,7 @@ fn with_luck(
     run: &Summary,
 ) -> Option<[f64; 2]> {
     use Metric::*;
-    let ns = ns.min(own_luck(ns, of, figures, run).unwrap_or(ns));
+    let [earlier, later] = own_luck(ns, of, figures, run).unwrap_or([ns; 2]).map(|it| it.min(ns));
     let after = |ns: f64| match metric {
         SlowdownP99 => Some(ns * f64::INFINITY),
         Throughput | VictimShare | SlowdownP50 => {
@@ -166,7 +162,7 @@ fn with_luck(
         }
         _ => Stall { ns, slowed_collectives: 1.0 }.applied_to(figure, of, figures, run),
     };
-    let (a, b) = after(-ns).zip(after(ns))?;
+    let (a, b) = after(-earlier).zip(after(later))?;
     // No luck makes a message faster than it is on an empty fabric.
     let slowdown = match metric {
         ReadP50 | WriteP50 => Some(SlowdownP50),
@@ -178,24 +174,31 @@ fn with_luck(
     Some([a.min(b).max(slowdown.map_or(0.0, |it| figure / it)), a.max(b)])
 }
 
-/// Returns the most that luck can change a message's time as far as the `metric` goes, if the load has had enough operations
+/// Returns the most that luck can shorten and lengthen a message's time as far as the `metric` goes, if the load has had enough operations
 /// to show that. They must be further apart than the `ns` for which one stroke of luck lasts, or else they share it.
 fn own_luck(
     ns: f64,
     (tag, metric): (Option<&str>, Metric),
     figures: &Metrics,
     run: &Summary,
-) -> Option<f64> {
+) -> Option<[f64; 2]> {
     use Metric::*;
     let tag = tag?;
     let of_load = |metric| figures.get(MetricKey::of_load(tag, metric)).or(figures.get(metric));
     let own = run.loads.iter().filter(|it| it.tag == tag);
     let operations = own.clone().map(|it| it.operations);
     match metric {
-        // It touches too few of them to move a percentile.
-        ReadP50 | ReadP99 | WriteP50 | WriteP99 => (operations.min()? >= MANY_OPERATIONS
-            && ns < 0.01 * of_load(LastDelivery)?)
-        .then_some(0.0),
+        // It touches too few of them to move a median. But a tail may consist of the few that it touches, so a little less of it
+        // takes that tail away, and a little more puts the tail among the slowest.
+        ReadP50 | ReadP99 | WriteP50 | WriteP99 => {
+            let reach = match metric {
+                ReadP99 => [ns, of_load(ReadMax)? - of_load(metric)?],
+                WriteP99 => [ns, of_load(WriteMax)? - of_load(metric)?],
+                _ => [0.0; 2],
+            };
+            (operations.min()? >= MANY_OPERATIONS && ns < 0.01 * of_load(LastDelivery)?)
+                .then_some(reach)
+        }
         BusBandwidth | CollectiveTime | IterationTime => {
             let are_collectives =
                 own.clone().all(|it| matches!(it.kind, LoadKind::Collective { .. }));
@@ -204,7 +207,7 @@ fn own_luck(
             (are_collectives
                 && operations.min()? >= MANY_COLLECTIVES
                 && ns < of_load(IterationTime)?)
-            .then_some(WORST_LUCK * spread.max(0.0))
+            .then_some([WORST_LUCK * spread.max(0.0); 2])
         }
         _ => None,
     }

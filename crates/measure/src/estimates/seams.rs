@@ -13,9 +13,6 @@ use super::cores::Subject;
 use super::widths::{Evidence, Width};
 use crate::{Figure, Metric, Provenance, Unit};
 
-/// The length of a span, unless the scenario gives another. The rows of halls hold for no shorter spans.
-pub const DEFAULT_SPAN_NS: u64 = 20_000_000;
-
 static WIDTHS: LazyLock<Vec<Width>> = LazyLock::new(|| Width::read(include_str!("seams.csv")));
 
 /// Returns what is added to a figure of this `metric` before its error is taken as a factor. A share can be nothing in one
@@ -32,7 +29,7 @@ pub(super) fn interval(
     source: &mut Provenance,
 ) -> ([f64; 2], Option<f64>) {
     use Metric::*;
-    let Subject { metric, fluid: figure, run, .. } = subject;
+    let Subject { metric, fluid: figure, .. } = subject;
     (source.basis, source.evidence, source.confidence) = (Engine::Sampled, None, None);
     if let Some(events) = events_of(metric) {
         // What only one span has had, and not from the start of the run, may be luck or an inherited error.
@@ -64,20 +61,8 @@ pub(super) fn interval(
         network_share: subject.network_share(),
         spread: spread(subject, &drifts).max(inherited(&drifts)),
         is_tested: true,
-        // A row of halls needs a busy time, which a share of background traffic has too.
-        busy_ns: subject.busy_ns().max(offset),
-        duty: subject.duty(),
     };
-    let lengths =
-        seams.iter().rev().skip(1).tuple_windows().map(|(b, a)| b.at_ns.abs_diff(a.at_ns));
-    let is_usual = lengths.chain([seams[0].at_ns]).all(|it| it >= DEFAULT_SPAN_NS);
-    let like = run.estimation.as_deref().filter(|_| is_usual);
-    let width = Width::among(
-        &WIDTHS,
-        (Engine::Sampled, subject.metric_of_width()),
-        (evidence.busy_ns, evidence.duty),
-        like,
-    );
+    let width = Width::among(&WIDTHS, (Engine::Sampled, subject.metric_of_width()), None);
     (source.evidence, source.confidence) = (Some(evidence), width.map(|it| it.confidence));
     let [low, high] =
         width.map_or([0.0, f64::INFINITY], |it| evidence.ends(it).map(|end| end - offset));
@@ -87,7 +72,7 @@ pub(super) fn interval(
     let uncut = pauses.filter(|_| metric == LongestPause && figure > 0.0).fold(figure, f64::max);
     let high = if uncut > figure { high * uncut / figure } else { high };
     let high = if is_at_most_one { high.min(figure.max(1.0)) } else { high };
-    ([low.max(0.0), high], width.is_none_or(Width::is_for_any_run).then_some(figure))
+    ([low.max(0.0), high], Some(figure))
 }
 
 /// If a figure of this `metric` is zero without some kind of event, returns what tells whether a span had any.

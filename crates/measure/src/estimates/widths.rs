@@ -1,7 +1,7 @@
 //! The measured errors of the estimates, from which their intervals get their widths.
 //!
-//! `fabric-bench validate intervals` writes `widths.csv`. It has rows for each engine and metric: a narrow one for runs
-//! that are like the halls on which it was measured, and a wide one for any run. `docs/engines.md` gives the method.
+//! `fabric-bench validate intervals` writes `widths.csv`. Each of its rows holds 999 figures in 1,000 of one engine and metric.
+//! `docs/engines.md` gives the method.
 
 use std::sync::LazyLock;
 
@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Figure, Metric};
 
-/// An engine's rows of halls come before its rows for any run.
 static WIDTHS: LazyLock<Vec<Width>> = LazyLock::new(|| Width::read(include_str!("widths.csv")));
 
 /// What a run shows about the error of one of its figures.
@@ -23,14 +22,8 @@ pub struct Evidence {
     pub network_share: f64,
     /// How far the run's own measurements of the figure disagree, as a logarithm. It is 0 in a fluid run.
     pub spread: f64,
-    /// See [`fabric_records::Doubt::is_tested`]. If not, only a row of halls can be narrower than the fluid model's.
+    /// See [`fabric_records::Doubt::is_tested`]. If not, the figure has the fluid model's width.
     pub is_tested: bool,
-    /// For how long the network was busy with what the figure measures. Luck evens out over a long time.
-    pub busy_ns: f64,
-    /// The share of an iteration that its job spends on the network, or 0 if it is of no job. If collectives come back to back,
-    /// each inherits the queues, the rates and the skew of the last, and errors grow from one to the next.
-    #[serde(default)]
-    pub duty: f64,
 }
 
 /// One row of the table.
@@ -40,15 +33,6 @@ pub struct Width {
     pub engine: Engine,
     /// Their metric.
     pub metric: Metric,
-    /// It is only for these schemes, which have spaces between them. If there are none, it is for any.
-    pub schemes: String,
-    /// It is only for runs with at least so many hosts.
-    pub least_hosts: u32,
-    /// It is only for figures with at least this [`Evidence::busy_ns`].
-    pub least_busy_ns: f64,
-    /// It is only for figures with at most this [`Evidence::duty`].
-    #[serde(default = "any_duty")]
-    pub most_duty: f64,
     /// If there is one, it is only for runs whose fluid steps are at most so long.
     #[serde(default)]
     pub most_step_ns: Option<u64>,
@@ -62,10 +46,6 @@ pub struct Width {
     pub weight_of_spread: f64,
     /// How many scales an interval reaches beyond the core, each way.
     pub reach: f64,
-}
-
-fn any_duty() -> f64 {
-    f64::INFINITY
 }
 
 impl Evidence {
@@ -93,54 +73,27 @@ impl Width {
     }
 
     /// Returns the first row that is for such a figure. Those of the fluid engine stand in for any that were not measured.
-    pub(super) fn of(
-        figure: (Engine, Metric),
-        load: (f64, f64),
-        run: Option<&Estimation>,
-    ) -> Option<&'static Self> {
-        Self::among(&WIDTHS, figure, load, run)
+    pub(super) fn of(figure: (Engine, Metric), run: Option<&Estimation>) -> Option<&'static Self> {
+        Self::among(&WIDTHS, figure, run)
     }
 
     /// Does as [`Self::of`] with another `table`.
     pub(super) fn among(
         table: &'static [Self],
         (engine, metric): (Engine, Metric),
-        (busy_ns, duty): (f64, f64),
         run: Option<&Estimation>,
     ) -> Option<&'static Self> {
-        let is_for_run = |row: &Self| {
-            let is_like = |run: &Estimation| row.is_of_halls_like(run.hosts, &run.scheme);
-            row.is_for_any_run()
-                || (busy_ns >= row.least_busy_ns
-                    && duty <= row.most_duty
-                    && run.is_some_and(is_like))
-        };
         let is_for_steps = |row: &Self| {
             row.most_step_ns.is_none_or(|most| run.is_some_and(|it| it.step_ns <= most))
         };
-        let rows =
-            || table.iter().filter(|it| it.metric == metric && is_for_run(it) && is_for_steps(it));
+        let rows = || table.iter().filter(|it| it.metric == metric && is_for_steps(it));
         [engine, Engine::Fluid].into_iter().find_map(|it| rows().find(|row| row.engine == it))
-    }
-
-    /// Returns whether any row of halls is for a run with so many `hosts` and this `scheme`.
-    pub fn has_halls_like(hosts: u32, scheme: &str) -> bool {
-        WIDTHS.iter().any(|row| !row.is_for_any_run() && row.is_of_halls_like(hosts, scheme))
-    }
-
-    fn is_of_halls_like(&self, hosts: u32, scheme: &str) -> bool {
-        hosts >= self.least_hosts && self.schemes.split(' ').any(|it| it == scheme)
     }
 
     /// Returns the unit in which the error of a figure with this `evidence` is counted. Measurements that agree thus make
     /// an interval narrower than the average, and those that disagree make it wider.
     pub fn scale(&self, evidence: Evidence) -> f64 {
         self.usual + self.weight_of_spread * evidence.spread
-    }
-
-    /// Returns whether it is for any fabric, scheme and load.
-    pub fn is_for_any_run(&self) -> bool {
-        self.schemes.is_empty()
     }
 }
 
@@ -150,16 +103,9 @@ mod tests {
 
     #[test]
     fn the_ends_of_an_interval_are_as_many_scales_from_the_core_as_its_width_says() {
-        let width = Width::of((Engine::Sampled, Metric::IterationTime), (0.0, 0.0), None).unwrap();
+        let width = Width::of((Engine::Sampled, Metric::IterationTime), None).unwrap();
         let core = [90.0, 110.0].map(Figure);
-        let evidence = Evidence {
-            core,
-            network_share: 0.2,
-            spread: 0.05,
-            is_tested: true,
-            busy_ns: 0.0,
-            duty: 0.0,
-        };
+        let evidence = Evidence { core, network_share: 0.2, spread: 0.05, is_tested: true };
         let [low, high] = evidence.ends(width).map(|it| evidence.error(it) / width.scale(evidence));
         assert!((low + width.reach).abs() < 1e-9 && (high - width.reach).abs() < 1e-9);
         assert_eq!(evidence.error(100.0), 0.0);
@@ -169,24 +115,15 @@ mod tests {
     fn long_steps_have_a_wider_row_than_short_ones() {
         let [short, long] = [5_000, 10_000].map(|step_ns| {
             let run = Estimation { step_ns, ..Estimation::default() };
-            let row = Width::of((Engine::Sampled, Metric::BusBandwidth), (0.0, 0.0), Some(&run));
+            let row = Width::of((Engine::Sampled, Metric::BusBandwidth), Some(&run));
             row.map(|it| it.usual * it.reach).unwrap()
         });
         assert!(short < long, "{short} and {long}");
     }
 
     #[test]
-    fn only_a_figure_that_is_like_those_of_the_halls_gets_their_width() {
-        let is_of_halls = |hosts, scheme: &str, load| {
-            let run = Estimation { hosts, scheme: scheme.to_owned(), ..Estimation::default() };
-            !Width::of((Engine::Sampled, Metric::BusBandwidth), load, Some(&run))
-                .unwrap()
-                .is_for_any_run()
-        };
-        assert!(is_of_halls(16_384, "hpcc", (1e9, 0.1)));
-        assert!(!is_of_halls(32, "hpcc", (1e9, 0.1)));
-        assert!(!is_of_halls(16_384, "hpcc-pint", (1e9, 0.1)));
-        assert!(!is_of_halls(16_384, "hpcc", (1e4, 0.1)));
-        assert!(!is_of_halls(16_384, "hpcc", (1e9, 1.0)));
+    fn no_row_may_miss_more_than_one_figure_in_a_thousand() {
+        let of_seams = Width::read(include_str!("seams.csv"));
+        assert!(WIDTHS.iter().chain(&of_seams).all(|it| it.confidence >= 0.999));
     }
 }

@@ -106,6 +106,7 @@ fn seen<'a>(samples: impl IntoIterator<Item = &'a Sample>) -> BTreeMap<Part, See
             for (sum, more) in [(&mut seen.packets, packets), (&mut seen.fluid, fluid)] {
                 sum.bytes += more.bytes;
                 sum.busy += more.busy;
+                sum.is_unfinished = more.is_unfinished;
             }
         }
     }
@@ -120,7 +121,12 @@ fn time(operation: &Operation) -> f64 {
 /// Returns the stretch of an `operation`, if windows have held it whole. The pace of a part says little about the rest.
 fn stretch_of(operation: &Operation, seen: &BTreeMap<Part, Seen>) -> Option<f64> {
     let is_whole = |it: &&Seen| it.fluid.busy.as_nanos() as f64 >= WHOLE * time(operation);
-    seen.get(&operation.part).filter(is_whole).and_then(|it| stretch::between(it.packets, it.fluid))
+    let &Seen { packets, fluid } = seen.get(&operation.part).filter(is_whole)?;
+    if !packets.is_unfinished {
+        return stretch::between(packets, fluid);
+    }
+    // The bytes that have arrived say nothing about those on their way. But packets have taken at least the window's time.
+    Some(packets.busy.ratio(fluid.busy)).filter(|&it| it > 1.0 && it.is_finite())
 }
 
 /// Returns how much the error of one time says about that of another, from 0 to 1. Times that differ by a fifth count half.

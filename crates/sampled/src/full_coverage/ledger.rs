@@ -27,6 +27,16 @@ pub(super) struct Sent {
     pub backed_off: Option<Time>,
 }
 
+/// The delivery of a message that is no slice, and whose ACK belongs to a later span.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Delivery {
+    pub id: MessageId,
+    pub unit: Unit,
+    /// When it was posted.
+    pub start: Time,
+    pub at: Time,
+}
+
 /// How far one unit has come.
 #[derive(Clone, Copy)]
 pub(super) struct Work {
@@ -71,6 +81,9 @@ pub(super) struct Ledger<'a> {
     pub carried: FxHashMap<(u64, NodeId, QpId), Carried>,
     /// The communications of jobs that have ended, with the time at which they did.
     pub operations: FxHashMap<[u32; 4], (OperationRecord, Time)>,
+    /// The first back-off of each collective on each QP.
+    pub backoffs: Vec<Record>,
+    has_backed_off: FxHashSet<(Unit, NodeId, QpId)>,
     /// Whether a message or an operation has failed, or a pause has outlasted its bound.
     pub has_failure: bool,
     /// The senders and receivers whose packets have been dropped.
@@ -119,6 +132,8 @@ impl<'a> Ledger<'a> {
             messages,
             carried,
             operations,
+            backoffs: Vec::new(),
+            has_backed_off: FxHashSet::default(),
             has_failure: false,
             with_drops: FxHashSet::default(),
         };
@@ -161,6 +176,7 @@ impl<'a> Ledger<'a> {
             Event::BackedOff { id, .. } if !matches!(self.finder.of(id), Unit::Collective(_)) => {
                 self.times.entry(id).or_default()[1] = Some(at);
             }
+            Event::BackedOff { id, qp } => self.note_backoff(id, (node, qp), at),
             Event::OperationEnded(ref operation) if operation.ending == Ending::Acked => {
                 if let Some(unit) = self.unit_of(operation) {
                     self.operations.insert(operation.key(), (**operation, at));
@@ -184,6 +200,12 @@ impl<'a> Ledger<'a> {
         }
         let ids = job.ids_of(load, iteration, rank, index).filter(|it| !it.is_empty())?;
         Some(self.finder.of(MessageId(ids.start)))
+    }
+
+    fn note_backoff(&mut self, id: MessageId, (node, qp): (NodeId, QpId), at: Time) {
+        if self.has_backed_off.insert((self.finder.of(id), node, qp)) {
+            self.backoffs.push(Record { at, node, event: Event::BackedOff { id, qp } });
+        }
     }
 
     fn begin(&mut self, id: MessageId, at: Time) {
@@ -270,6 +292,27 @@ impl<'a> Ledger<'a> {
             pairs.entry(message.tag).or_default().insert((src, message.dst));
         }
         pairs
+    }
+
+    /// Returns when the message with this `id` was delivered, if that has happened since the hand-over.
+    pub fn delivery_of(&self, id: MessageId) -> Option<Time> {
+        let of_acked = self.messages.get(&id).map(|it| it.delivered).filter(|&it| it > self.from);
+        of_acked.or_else(|| self.times.get(&id)?[0])
+    }
+
+    /// Returns the messages that have been delivered since the hand-over, and that wait for their ACKs in this `state`.
+    pub fn deliveries_without_acks(&mut self, state: &HandOver) -> Vec<Delivery> {
+        let all = state.hosts.iter().flat_map(|it| &it.qps).flat_map(|it| &it.messages);
+        let delivered = all.filter(|it| it.is_delivered).filter_map(|it| {
+            let id = it.message.message.id;
+            Some(Delivery {
+                id,
+                unit: self.finder.of(id),
+                start: it.posted_at,
+                at: self.delivery_of(id)?,
+            })
+        });
+        delivered.collect()
     }
 
     pub fn has_drops(&self) -> bool {

@@ -31,6 +31,7 @@ pub(crate) use plan::Bounds;
 pub(crate) use task::{Outcome, run_span};
 
 use crate::budget::Budget;
+use crate::error::catching_panics;
 use crate::sampler::{Means, Sampler};
 use crate::{Error, Simulation};
 use pass::{SpanPass, Stop};
@@ -43,9 +44,12 @@ pub(crate) fn run(
     mut output: RunOutput,
 ) -> Result<Summary, Error> {
     let Simulation { experiment, control, .. } = *simulation;
-    if !simulation.has_begun_exact_run()
-        && pass::has_several_spans(experiment, budget, &cores, control)
-    {
+    // If the fluid model fails, so does the pass, which reports that.
+    let has_several_spans = || {
+        catching_panics(|| Ok(pass::has_several_spans(experiment, budget, &cores, control)))
+            .unwrap_or(true)
+    };
+    if !simulation.has_begun_exact_run() && has_several_spans() {
         match in_spans(simulation, budget, cores, &mut output)? {
             Some(summary) => {
                 let stands = |run: Run| {

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::counters::Counters;
 use super::drift::{Carry, Compared, Lag, last_start};
-use super::ledger::{Carried, Ledger, Progress, Sent, add_in_any_order};
+use super::ledger::{Carried, Delivery, Ledger, Progress, Sent, add_in_any_order};
 use super::units::Unit;
 use crate::span::Span;
 
@@ -28,6 +28,8 @@ use crate::span::Span;
 pub(super) struct Output {
     /// The messages that the fluid model ends between the span's seams, in order of posting.
     pub messages: Vec<Sent>,
+    /// The messages that it delivers before the next hand-over, and that it ends in a later span.
+    pub deliveries: Vec<Delivery>,
     /// The slices that it moves between the hand-overs, each with the first id of its collective and its sender.
     pub slices: Vec<(u64, NodeId, Slices)>,
     /// The communications of jobs that it ends between the seams. One that began in an earlier span has its unit.
@@ -68,7 +70,9 @@ impl Output {
     /// Lists the QPs that it names or that the span has opened, given the `states` at its start and its end.
     pub fn name_qps(&mut self, [start, end]: [&HandOver; 2], fabric: &Fabric) {
         let of_events = self.events.iter().filter_map(|record| match record.event {
-            Event::QpMoved { qp, .. } | Event::QpTraced { qp, .. } => Some((record.node, qp)),
+            Event::QpMoved { qp, .. }
+            | Event::QpTraced { qp, .. }
+            | Event::BackedOff { qp, .. } => Some((record.node, qp)),
             _ => None,
         });
         let messages = self.messages.iter().map(|it| (it.src, it.message.dst, it.posting.qp));

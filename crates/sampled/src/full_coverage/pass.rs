@@ -66,7 +66,7 @@ struct Cutter<'a> {
     stop_time: Time,
     /// Since when some QP has been waiting for a timeout that outlasts an overlap, and whether one of those is too long for spans.
     waiting: Option<(Time, bool)>,
-    /// Whether no QP can be waiting, because none was and none has lost a packet since.
+    /// Whether no QP can be waiting, because none was and none has lost a packet or a route since.
     is_clear: bool,
     /// Whether such a wait has lasted too long.
     has_stalled: bool,
@@ -132,7 +132,8 @@ impl<'a> Cutter<'a> {
         survey.add_slot(Span { from: begins, until: now }, signals);
         let transmissions = survey.transmissions_in(Span { from, until: now });
         let is_enough = plan.is_enough(now - from, transmissions);
-        self.is_clear &= signals.lost_packets == signals.trimmed_packets;
+        self.is_clear &=
+            signals.lost_packets == signals.trimmed_packets && !fluid.may_have_outages();
         let is_at_seam = self.may_hand_over(begins) && is_enough && !self.has_ended();
         if is_at_seam {
             // A run that resumes at this hand-over knows no more.
@@ -347,8 +348,9 @@ impl<'scope, 'a> SpanPass<'scope, 'a> {
             waiting: &BTreeMap::new(),
             survey: Some(survey),
             samples: &Vec::from_iter(samples),
+            seams: &seams,
         };
-        let estimation = gaps::at_full_coverage(&evidence, samples[0].window.span.until, &seams);
+        let estimation = gaps::find(&evidence);
         let mut broken_promises = BTreeMap::<u8, BTreeSet<String>>::new();
         for (promise, way) in samples.iter().flat_map(|it| &it.packets.broken_promises) {
             broken_promises.entry(*promise).or_default().insert(way.clone());

@@ -1,12 +1,14 @@
 //! Where the seams between spans lie. `journal/1361-the-shortest-span.md` has the measurements.
 
-use fabric_measure::estimates::DEFAULT_SPAN_NS;
 use fabric_model::Fabric;
 use fabric_model::units::{Duration, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::budget::Budget;
 use crate::window::warm_up;
+
+/// The length of a span, unless the scenario gives another.
+const DEFAULT_SPAN: Duration = Duration::from_millis(20);
 
 /// A span lasts at least so many times as long as it overlaps the one before it, and usually so many times.
 const MIN_OVERLAPS: u64 = 4;
@@ -25,7 +27,7 @@ pub(super) const MAX_OVERLAPS_APART: u64 = 100;
 pub(super) const GRAIN: Duration = Duration::from_micros(100);
 
 /// The times of one span.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Bounds {
     /// When the fluid model hands over to it.
     pub(super) from: Time,
@@ -58,7 +60,7 @@ pub(super) struct Plan {
 
 impl Plan {
     pub fn of(fabric: &Fabric, budget: Budget) -> Self {
-        let length = fabric.settings.span.unwrap_or(Duration::from_nanos(DEFAULT_SPAN_NS));
+        let length = fabric.settings.span.unwrap_or(DEFAULT_SPAN);
         let overlap = warm_up(fabric).max(length.scaled(1.0 / USUAL_OVERLAPS));
         let overlap = GRAIN * overlap.as_picos().div_ceil(GRAIN.as_picos());
         let fixed = budget.work_of_window(0.0);

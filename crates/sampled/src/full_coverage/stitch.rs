@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use fabric_model::Fabric;
-use fabric_model::ids::{NodeId, QpId};
+use fabric_model::ids::{MessageId, NodeId, QpId};
 use fabric_model::record::{Ending, Event, Posting, Record, Slices};
 use fabric_model::units::{Duration, Time};
 use fabric_model::workload::LoadKind;
@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::counters::Counters;
 use super::drift::{Carry, Lag};
-use super::ledger::Sent;
+use super::ledger::{Delivery, Sent};
 use super::output::{Output, QpName};
 use super::units::Unit;
 
@@ -33,6 +33,8 @@ pub(super) struct Stitcher {
     pub seams: Vec<Seam>,
     pub counters: Counters,
     carries: FxHashMap<Unit, Carry>,
+    /// When each message was delivered that a later span ends.
+    deliveries: BTreeMap<MessageId, Time>,
     connections: Connections,
     timings: Timings,
     /// For each load of `[[training]]` by its first id, the sum of its lags, and the part of that which its last
@@ -61,13 +63,19 @@ impl Stitcher {
     pub fn add(&mut self, output: Output, from: Time, fabric: &Fabric, records: &mut Vec<Record>) {
         self.connections.begin_span(&output.qps);
         for mut record in output.events {
-            if let Event::QpMoved { qp, .. } | Event::QpTraced { qp, .. } = &mut record.event {
+            if let Event::QpMoved { qp, .. }
+            | Event::QpTraced { qp, .. }
+            | Event::BackedOff { qp, .. } = &mut record.event
+            {
                 *qp = self.connections.of_span[&(record.node, *qp)];
             }
             records.push(record);
         }
         for sent in output.messages {
             self.add_message(sent, from, records);
+        }
+        for Delivery { id, unit, start, at } in output.deliveries {
+            self.deliveries.insert(id, self.start_and_lag(unit, start, from).1.delayed(at));
         }
         for (first_id, node, slices) in output.slices {
             let Carry { lag, began, .. } = self.carry(Unit::Collective(first_id));
@@ -107,16 +115,23 @@ impl Stitcher {
         self.carries.get(&unit).copied().unwrap_or(Carry::NONE)
     }
 
+    /// Returns when a message of a `unit` starts in the whole run, and its lag, if it has this `start` in the span that began `from` then.
+    fn start_and_lag(&self, unit: Unit, start: Time, from: Time) -> (Time, Lag) {
+        let carry = self.carry(unit);
+        match unit {
+            // It has the fluid model's start.
+            Unit::Message(_) if start < from => (start, carry.excess()),
+            _ => (carry.lag.delayed(start), carry.lag),
+        }
+    }
+
     fn add_message(&mut self, sent: Sent, from: Time, records: &mut Vec<Record>) {
         let Sent { unit, src, message, .. } = sent;
-        let (carry, posting) = (self.carry(unit), self.connections.post(src, sent.posting, 1));
-        let (start, lag) = match unit {
-            // It has the fluid model's start.
-            Unit::Message(_) if posting.start < from => (posting.start, carry.excess()),
-            _ => (carry.lag.delayed(posting.start), carry.lag),
-        };
+        let posting = self.connections.post(src, sent.posting, 1);
+        let (start, lag) = self.start_and_lag(unit, posting.start, from);
+        let delivered = self.deliveries.remove(&message.id).unwrap_or(lag.delayed(sent.delivered));
         // The recorder must meet a delivery before its ACK.
-        let delivered = lag.delayed(sent.delivered).max(start);
+        let delivered = delivered.max(start);
         let acked = lag.delayed(sent.acked).max(delivered + Duration::from_picos(1));
         let (id, Posting { qp, sequence, .. }) = (message.id, posting);
         let backed_off = sent.backed_off.map(|at| lag.delayed(at).clamp(start, delivered));

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::counters::Counters;
 use super::drift::{self, Comparison, is_gathering};
-use super::ledger::{Ledger, Progress, Sent, Work};
+use super::ledger::{Delivery, Ledger, Progress, Sent, Work};
 use super::output::{self, Output};
 use super::plan::{Bounds, GRAIN, MAX_OVERLAPS_APART};
 use super::rates::{HeldBack, Pairs, held_back};
@@ -56,6 +56,8 @@ struct FluidSide {
     pairs: Pairs,
     held_back: BTreeMap<TagId, HeldBack>,
     longest_pause: Duration,
+    /// What it has delivered by that hand-over, and not yet ended.
+    deliveries: Vec<Delivery>,
     /// What it ends between the seams.
     messages: Vec<Sent>,
     operations: Vec<[u32; 4]>,
@@ -131,7 +133,8 @@ impl FluidSide {
         let (snapshot, pending) =
             (replay.fluid.snapshot_for_later(), replay.fluid.pending_records());
         let state = &snapshot.awake;
-        let progress = ledger.progress(state, &pending);
+        let (progress, mut deliveries) =
+            (ledger.progress(state, &pending), ledger.deliveries_without_acks(state));
         let busy = state.hosts.iter().flat_map(|it| &it.qps).filter(|it| !it.messages.is_empty());
         let is_stalled = busy.map(|it| it.idle_until - state.now).max()
             > Some(bounds.overlap * MAX_OVERLAPS_APART);
@@ -143,6 +146,7 @@ impl FluidSide {
         replay
             .advance(bounds.next_seam(), |records| records.iter().for_each(|it| ledger.add(it)))?;
         let is_own = |time: Time| bounds.seam() <= time && time < bounds.next_seam();
+        deliveries.retain(|it| !ledger.messages.contains_key(&it.id));
         let messages = ledger.messages.into_values().filter(|it| is_own(it.acked));
         let operations = ledger.operations.into_iter().filter(|(_, it)| is_own(it.1));
         let operations = operations.map(|it| it.0).sorted_unstable().collect();
@@ -152,6 +156,7 @@ impl FluidSide {
             pairs,
             held_back,
             longest_pause,
+            deliveries,
             messages: messages.collect(),
             operations,
         };
@@ -285,7 +290,12 @@ impl Packets<'_> {
         }
         let (from, packets) = (bounds.from, [&at_hand_over, &at_end]);
         let units = Comparison { experiment, from, fluid: &fluid.progress, packets }.units();
-        let Self { mut ledger, events, paused_switches, .. } = self;
+        let Self { mut ledger, mut events, paused_switches, .. } = self;
+        let is_own = |it: &Record| (bounds.seam()..bounds.next_seam()).contains(&it.at);
+        events.extend(ledger.backoffs.drain(..).filter(is_own));
+        let with_packets =
+            |it: &Delivery| Delivery { at: ledger.delivery_of(it.id).unwrap_or(it.at), ..*it };
+        let deliveries = fluid.deliveries.iter().map(with_packets).collect();
         let messages = fluid.messages.iter().map(|it| ledger.messages[&it.message.id]);
         let messages = messages.sorted_unstable_by_key(|it| (it.posting.start, it.message.id));
         let operations = fluid.operations.iter().map(|key| {
@@ -297,6 +307,7 @@ impl Packets<'_> {
         let mut output = Output {
             operations: operations.collect(),
             messages: messages.collect(),
+            deliveries,
             slices: output::slices(ledger.carried, &units, fabric),
             events,
             counters: after.since(&before),

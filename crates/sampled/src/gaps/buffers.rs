@@ -1,37 +1,48 @@
 //! The ways in which a switch can pause, trim, drop or lock up, and what rules each of them out.
 
+use fabric_model::schemes::AnyScheme;
 use fabric_model::{Fabric, SliceLayout};
-use fabric_records::Effect;
+use fabric_records::{Effect, Seam};
 
 use super::usage::{SwitchUsage, Usage};
 use super::{ANY_OVERFLOW, ANY_SPEED, FABRIC_ERROR, Gaps};
 
-pub(super) fn find(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
+/// A run with full coverage has `seams`. Its loads meet each other at the fluid model's times, so its spans answer only for the
+/// kinds of event that they have had. They never answer for losses, since that of a QP's last packet costs a timeout.
+pub(super) fn find(fabric: &Fabric, usage: &Usage, seams: &[Seam], gaps: &mut Gaps) {
     let (settings, priorities) = (&fabric.settings, &usage.observed.priorities);
     let at_any_switch = |test: &dyn Fn(&SwitchUsage) -> bool| usage.switches.iter().any(test);
     let pauses = at_any_switch(&|it| may_pause(it, fabric));
-    gaps.add_if(pauses, "ports can be paused at times that had no packets", &[Effect::Pauses]);
+    let spans_have_paused = seams.iter().any(|it| it.longest_pause_ns > 0);
+    let spans_have_trimmed = seams.iter().any(|it| it.trimmed_packets > 0);
+    gaps.add_if(
+        pauses && !spans_have_paused,
+        "ports can be paused at times that had no packets",
+        &[Effect::Pauses],
+    );
     let ns = usage.longest_pause.as_nanos();
     gaps.add_if(
-        ns > 0,
+        ns > 0 && !spans_have_paused,
         "luck decides which messages meet the longest pauses",
         &[Effect::Luck { ns }],
     );
     gaps.add_if(
-        priorities.iter().any(|&it| settings.trims(it)),
+        priorities.iter().any(|&it| settings.trims(it)) && !spans_have_trimmed,
         "switches can trim at times that had no packets",
         &[Effect::Trims],
     );
     let is_held_back = fabric.needs.depends_on_prompt_acks() || fabric.needs.granting.is_some();
-    let keeps_trimming = !is_held_back && at_any_switch(&|it| it.has_trimmed);
     gaps.add_if(
-        keeps_trimming,
+        !is_held_back && at_any_switch(&|it| it.has_trimmed) && !spans_have_trimmed,
         "senders keep a queue full that trims, and their phases decide whose packets get through",
         ANY_SPEED,
     );
+    let first_of_losses = gaps.0.len();
     gaps.add_if(
-        keeps_trimming,
-        "no window limits the trimmed headers, whose queue the fluid model does not have",
+        at_any_switch(&|it| {
+            it.has_trimmed && (!is_held_back || may_drop_headers(it, fabric, usage))
+        }),
+        "the queue of trimmed headers can fill, and single packets decide what is lost there",
         ANY_OVERFLOW,
     );
     gaps.add_if(
@@ -73,10 +84,28 @@ pub(super) fn find(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
         "a lossy queue can fill, and single packets decide what is lost there",
         ANY_OVERFLOW,
     );
-    find_at_slow_receivers(fabric, usage, gaps);
+    // A lost CNP loses no data, and nothing waits for it. The next marked packet causes another, and PFC holds the queue until then.
+    gaps.add_if(
+        fabric.needs.cnp_interval.is_some()
+            && !settings.priorities.lossless.contains(settings.nic.cnp_priority)
+            && at_any_switch(&|it| may_drop_feedback(it, fabric, usage)),
+        "lossless data can leave no room for a CNP",
+        &[Effect::Overflow],
+    );
+    find_at_slow_receivers(fabric, usage, spans_have_paused, gaps);
+    if seams.iter().any(|it| it.overflow > 0) {
+        gaps.0[first_of_losses..]
+            .iter_mut()
+            .for_each(|gap| gap.effects.retain(|&it| it != Effect::Overflow));
+    }
 }
 
-fn find_at_slow_receivers(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
+fn find_at_slow_receivers(
+    fabric: &Fabric,
+    usage: &Usage,
+    spans_have_paused: bool,
+    gaps: &mut Gaps,
+) {
     let (settings, priorities) = (&fabric.settings, &usage.observed.priorities);
     let has_slow_receiver =
         usage.busy_nodes.iter().any(|&it| settings.nic.receive_rate(it).is_some());
@@ -88,7 +117,7 @@ fn find_at_slow_receivers(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
     );
     // The peaks of switches say nothing of how near a NIC's own buffer has come to its threshold.
     gaps.add_if(
-        has_slow_receiver && usage.longest_pause.as_nanos() == 0,
+        has_slow_receiver && usage.longest_pause.as_nanos() == 0 && !spans_have_paused,
         "a slow receiver can pause its leaf, which it never does in the fluid model",
         &[Effect::Pauses, Effect::Worse],
     );
@@ -123,23 +152,48 @@ fn deepest_queue(switch: &SwitchUsage, fabric: &Fabric, usage: &Usage) -> f64 {
         .min((thresholds.max().unwrap_or_default() + fabric.largest_frame()).as_f64())
 }
 
-/// A lossy queue may take a share of the free pool. Even if all data is lossless, CNPs and grants need some of it.
+/// Returns whether a lossy `queue` of this depth is beyond its share of the free pool.
+fn outgrows_pool(queue: f64, switch: &SwitchUsage, fabric: &Fabric) -> bool {
+    let (pool, slices) = pool_of(switch, fabric);
+    queue
+        >= fabric.switch_settings(switch.node).lossy_alpha
+            * (pool - (switch.peak_buffer / slices).max(queue))
+}
+
+/// Returns whether a switch may drop data, or the ACKs and grants for which senders wait.
 fn may_drop_lossy_packets(switch: &SwitchUsage, fabric: &Fabric, usage: &Usage) -> bool {
-    let (settings, (pool, slices)) = (&fabric.settings, pool_of(switch, fabric));
+    let settings = &fabric.settings;
     let is_lossy = |priority| !settings.priorities.lossless.contains(priority);
-    let has_feedback = fabric.needs.cnp_interval.is_some() || fabric.needs.granting.is_some();
-    let left_by = |queue: f64| pool - (switch.peak_buffer / slices).max(queue);
-    let (queue, free) = if usage.observed.priorities.iter().copied().any(is_lossy) {
-        let queue = deepest_queue(switch, fabric, usage);
-        (queue, left_by(queue))
-    } else if (has_feedback && is_lossy(settings.nic.cnp_priority))
-        || settings.nic.ack_priority.is_some_and(is_lossy)
-    {
-        (fabric.largest_frame().as_f64(), left_by(0.0).max(left_by_pfc(switch, fabric, usage)))
-    } else {
-        return false;
-    };
-    queue >= fabric.switch_settings(switch.node).lossy_alpha * free
+    if usage.observed.priorities.iter().copied().any(is_lossy) {
+        return outgrows_pool(deepest_queue(switch, fabric, usage), switch, fabric);
+    }
+    let of_grants = fabric.needs.granting.map(|_| settings.nic.cnp_priority);
+    of_grants.into_iter().chain(settings.nic.ack_priority).any(is_lossy)
+        && may_drop_feedback(switch, fabric, usage)
+}
+
+/// Returns whether lossless data may leave a switch no room for a lossy frame.
+fn may_drop_feedback(switch: &SwitchUsage, fabric: &Fabric, usage: &Usage) -> bool {
+    let frame = fabric.largest_frame().as_f64();
+    outgrows_pool(frame, switch, fabric)
+        && frame
+            >= fabric.switch_settings(switch.node).lossy_alpha * left_by_pfc(switch, fabric, usage)
+}
+
+/// Returns whether the queue of trimmed headers may reach a limit.
+///
+/// Windows limit that queue only while it is quicker than the data's. After that, later packets reveal a loss before its NACK does,
+/// and the sender resends while the header still waits. NSCC and credit hold such a sender back, and other schemes do not.
+fn may_drop_headers(switch: &SwitchUsage, fabric: &Fabric, usage: &Usage) -> bool {
+    let headers = usage.observed.deepest_headers.as_f64();
+    let is_slower =
+        headers / fabric.settings.switch.trimming.link_share > deepest_queue(switch, fabric, usage);
+    let is_held_back =
+        matches!(fabric.scheme, AnyScheme::Nscc(_)) || fabric.needs.granting.is_some();
+    let (most, limit) = (headers * FABRIC_ERROR, fabric.switch_settings(switch.node).queue_limit);
+    (is_slower && !is_held_back)
+        || outgrows_pool(most, switch, fabric)
+        || limit.is_some_and(|it| most >= it.as_f64())
 }
 
 /// Returns the part of a slice's pool that lossless data cannot take, because each priority group is paused first. With a

@@ -14,7 +14,7 @@ use crate::span::Span;
 pub(super) const MAX_DRIFT: f64 = 0.35;
 
 /// The scale of a job's drift is the first share of its time on the network, and the second of all its time. The first is
-/// half as large again as the mean error of halls in `widths.csv`.
+/// half as large again as the mean error of the fluid model in halls.
 const DRIFT_ON_NETWORK: f64 = 0.06;
 const DRIFT_AT_ANY_TIME: f64 = 0.003;
 

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use fabric_model::Fabric;
-use fabric_model::fault::{dead_ports, lost_neighbours};
+use fabric_model::fault::{FaultKind, dead_ports, lost_neighbours};
 use fabric_model::ids::NodeId;
 use fabric_model::settings::{QpTimers, RecordSettings};
 use fabric_model::units::{Duration, Time};
@@ -36,8 +36,14 @@ const CUT_OFF: &str = "a fault cuts hosts off, and luck decides how many timeout
 pub(super) fn find(evidence: &Evidence<'_>, gaps: &mut Gaps) -> Duration {
     let Evidence { experiment, usage, .. } = *evidence;
     let (fabric, settings) = (&experiment.fabric, &experiment.fabric.settings);
-    unequal_paths::find(evidence, gaps);
+    // Spans have packets on the unequal paths, but draw other bit errors than a packet run does.
+    if evidence.seams.is_empty() {
+        unequal_paths::find(evidence, gaps);
+    }
     bit_errors(evidence, gaps);
+    if are_within_first_span(evidence) {
+        return Duration::ZERO;
+    }
     let is_astray =
         gaps.0.iter().any(|it| it.tags.is_empty() && it.effects.contains(&Effect::Worse));
     let meter = evidence.meter.filter(|it| !is_astray && !has_valleys(it, fabric));
@@ -82,6 +88,17 @@ pub(super) fn find(evidence: &Evidence<'_>, gaps: &mut Gaps) -> Duration {
     );
     gaps.add_if(outage.is_some(), CUT_OFF, &[Effect::Drops]);
     if has_crossings { longest_rto(evidence) } else { Duration::ZERO }
+}
+
+/// Returns whether the run has full coverage, and no link fails or returns after its first span. That span is a packet run.
+fn are_within_first_span(Evidence { experiment, samples, seams, .. }: &Evidence<'_>) -> bool {
+    let Fabric { faults, settings, .. } = &experiment.fabric;
+    let cuts = faults
+        .iter()
+        .filter(|it| !matches!(it.kind, FaultKind::SlowLink { .. } | FaultKind::BitErrors { .. }));
+    let mut changes = cuts.flat_map(|it| [it.from, it.until]).filter(|&it| it != Time::NEVER);
+    !seams.is_empty()
+        && changes.all(|it| it + settings.routing.reconvergence < samples[0].window.span.until)
 }
 
 /// Returns whether the routes allow a cycle of pauses even when they have converged.
@@ -247,10 +264,7 @@ fn of_loads(
 }
 
 /// A load is spared if it is unlikely to lose a packet that no later one reveals.
-pub(super) fn bit_errors(
-    Evidence { experiment, usage, meter, .. }: &Evidence<'_>,
-    gaps: &mut Gaps,
-) {
+fn bit_errors(Evidence { experiment, usage, meter, .. }: &Evidence<'_>, gaps: &mut Gaps) {
     if !usage.observed.has_corruption {
         return;
     }

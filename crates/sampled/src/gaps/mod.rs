@@ -6,7 +6,7 @@
 //!
 //! | Module | Looks at |
 //! |---|---|
-//! | `settings` | Every setting, and a plug-in's handlers |
+//! | `inputs` | Whether validation has had every setting and parameter, and every kind of load, fault and fabric |
 //! | `faults` | Every fault. It has the `changes` of links, the `exposure` of each load to them, its `drift`, and the `stalls` that follow |
 //! | `unequal_paths` | The faults that only take capacity from some paths |
 //! | `buffers` | Whether a switch can run out of room |
@@ -24,10 +24,10 @@ mod cuts;
 mod drift;
 mod exposure;
 mod faults;
+pub(crate) mod inputs;
 mod late;
 mod passage;
 mod resolution;
-mod settings;
 mod stalls;
 mod unequal_paths;
 mod usage;
@@ -37,8 +37,7 @@ mod windows;
 use std::collections::BTreeMap;
 
 use fabric_model::Experiment;
-use fabric_model::fault::FaultKind;
-use fabric_model::units::{Bytes, Duration, Time};
+use fabric_model::units::{Bytes, Duration};
 use fabric_records::{Effect, Estimation, Gap, Seam, Waiting};
 
 pub(crate) use changes::stale_spans;
@@ -61,6 +60,12 @@ const ANY_SPEED: &[Effect] = &[Effect::Worse, Effect::Better];
 const ANY_OVERFLOW: &[Effect] =
     &[Effect::Worse, Effect::Better, Effect::Overflow, Effect::Undelivered];
 
+/// The effects of a gap of which nothing is known.
+const ANYTHING: &[Effect] = {
+    use Effect::*;
+    &[Worse, Better, Pauses, Trims, Overflow, Drops, Undelivered, Deadlocks]
+};
+
 /// What is known of a run.
 #[derive(Clone, Copy)]
 pub(crate) struct Evidence<'a> {
@@ -72,25 +77,42 @@ pub(crate) struct Evidence<'a> {
     /// Only a sampled run has these. The samples are those of windows and of solos.
     pub survey: Option<&'a Survey>,
     pub samples: &'a [&'a Sample],
+    /// Only a run with full coverage has any.
+    pub seams: &'a [Seam],
 }
 
 /// Returns what the `evidence` leaves open.
+///
+/// A gap stays open at full coverage too, unless it is said here or in its module that spans answer it.
 pub(crate) fn find(evidence: &Evidence<'_>) -> Estimation {
-    let (Evidence { experiment, usage, .. }, mut gaps) = (*evidence, Gaps::default());
-    buffers::find(&experiment.fabric, usage, &mut gaps);
-    cuts::find(&experiment.fabric, usage, &mut gaps);
-    settings::find(&experiment.fabric, usage, &mut gaps);
-    late::find(experiment, usage, &mut gaps);
-    resolution::find(&experiment.fabric, usage, &mut gaps);
-    resolution::of_units(experiment, usage, &mut gaps);
-    windows::find(evidence, &mut gaps);
+    let (Evidence { experiment, usage, seams, .. }, mut gaps) = (*evidence, Gaps::default());
+    let fabric = &experiment.fabric;
+    buffers::find(fabric, usage, seams, &mut gaps);
+    cuts::find(fabric, usage, &mut gaps);
+    // These are about what the fluid model makes of the traffic. Spans give all of it to packets, and their drift shows the difference.
+    if seams.is_empty() {
+        late::find(experiment, usage, &mut gaps);
+        resolution::find(fabric, usage, &mut gaps);
+        resolution::of_units(experiment, usage, &mut gaps);
+        windows::find(evidence, &mut gaps);
+    }
     // A figure is given the first reason that moves it, and a fault is the likeliest cause of what windows have shown.
     let others = gaps.0.len();
     let possible_timeout = faults::find(evidence, &mut gaps);
     gaps.0.rotate_left(others);
+    gaps.add_if(
+        !seams.is_empty() && fabric.settings.routing.balance.has_flowlets(),
+        "a hand-over has no state of switches, so each span chooses the paths of flowlets afresh",
+        ANY_SPEED,
+    );
     add_time_limit(evidence, &mut gaps);
-    let (fabric, deepest) =
-        (&experiment.fabric, usage.switches.iter().map(|it| Bytes(it.peak_queue as u64)).max());
+    inputs::find(experiment, &mut gaps);
+    let breach = usage.observed.breach.clone();
+    if let Some(breach) = &breach {
+        gaps.0
+            .insert(0, Gap::new(format!("the fluid model has a bug, by which {breach}"), ANYTHING));
+    }
+    let deepest = usage.switches.iter().map(|it| Bytes(it.peak_queue as u64)).max();
     let queueing =
         fabric.topology.cables().filter_map(|it| Some(it.rate.byte_time().times(deepest?)));
     Estimation {
@@ -100,58 +122,10 @@ pub(crate) fn find(evidence: &Evidence<'_>) -> Estimation {
         step_ns: usage.observed.step.as_nanos(),
         step_bytes: usage.switches.iter().map(|it| it.step_bytes as u64).max().unwrap_or(0),
         possible_timeout_ns: possible_timeout.as_nanos(),
+        breach,
         gaps: gaps.0,
         waiting: evidence.waiting.clone(),
     }
-}
-
-/// Returns what is left open if all the traffic has had packets, which are those of a packet run until the `first_seam`.
-/// The intervals allow for the fluid model's errors by the drift at the seams. But a link that fails later meets the loads in
-/// other phases than in a packet run. Loads also meet each other at the fluid model's times, so a kind of event that none of the
-/// `seams` has had is ruled out only if the buffers leave room.
-pub(crate) fn at_full_coverage(
-    evidence: &Evidence<'_>,
-    first_seam: Time,
-    seams: &[Seam],
-) -> Estimation {
-    let (fabric, mut gaps) = (&evidence.experiment.fabric, Gaps::default());
-    let cuts = fabric
-        .faults
-        .iter()
-        .filter(|it| !matches!(it.kind, FaultKind::SlowLink { .. } | FaultKind::BitErrors { .. }));
-    let mut changes = cuts.flat_map(|it| [it.from, it.until]).filter(|&it| it != Time::NEVER);
-    let mut estimation = Estimation { possible_timeout_ns: 0, ..find(evidence) };
-    if changes.any(|it| it + fabric.settings.routing.reconvergence >= first_seam) {
-        estimation.possible_timeout_ns = faults::find(evidence, &mut gaps).as_nanos();
-        gaps.0.retain(|it| it.effects != ANY_SPEED && !it.effects.contains(&Effect::OutsideHalls));
-    }
-    gaps.add_if(
-        fabric.settings.routing.balance.has_flowlets(),
-        "a hand-over has no state of switches, so each span chooses the paths of flowlets afresh",
-        ANY_SPEED,
-    );
-    // Spans draw other marks and other bit errors than a packet run does.
-    cuts::find(fabric, evidence.usage, &mut gaps);
-    let mut of_bit_errors = Gaps::default();
-    faults::bit_errors(evidence, &mut of_bit_errors);
-    gaps.0.retain(|it| !of_bit_errors.0.contains(it));
-    gaps.0.append(&mut of_bit_errors.0);
-    let stays_open = |effect: &Effect| match effect {
-        Effect::Pauses => seams.iter().all(|it| it.longest_pause_ns == 0),
-        Effect::Trims => seams.iter().all(|it| it.trimmed_packets == 0),
-        // Spans lose other packets than a packet run does, and the loss of a QP's last one costs a timeout.
-        Effect::Overflow | Effect::Deadlocks => true,
-        _ => false,
-    };
-    let mut of_buffers = Gaps::default();
-    buffers::find(fabric, evidence.usage, &mut of_buffers);
-    let has_overflow = seams.iter().any(|it| it.overflow > 0);
-    for mut gap in of_buffers.0.into_iter().filter(|gap| gap.effects.iter().any(stays_open)) {
-        gap.effects.retain(|&it| it != Effect::Overflow || !has_overflow);
-        gaps.0.push(gap);
-    }
-    add_time_limit(evidence, &mut gaps);
-    Estimation { gaps: gaps.0, ..estimation }
 }
 
 fn add_time_limit(Evidence { experiment, usage, .. }: &Evidence<'_>, gaps: &mut Gaps) {
@@ -166,7 +140,7 @@ fn add_time_limit(Evidence { experiment, usage, .. }: &Evidence<'_>, gaps: &mut 
 fn may_last(until: Duration, usage: &Usage, gaps: &Gaps) -> bool {
     let more = gaps.0.iter().flat_map(|gap| &gap.effects).map(|effect| match *effect {
         Effect::Stall { longer_ns: ns, .. } | Effect::Luck { ns, .. } => ns as f64,
-        Effect::Worse | Effect::OutsideHalls => f64::INFINITY,
+        Effect::Worse => f64::INFINITY,
         _ => 0.0,
     });
     let end = (usage.end + usage.observed.step).as_nanos() as f64;
@@ -193,10 +167,5 @@ impl Gaps {
         } else if !tags.is_empty() {
             self.0.push(Gap { tags, ..gap });
         }
-    }
-
-    /// Adds the gap of a setting that the fluid model does not read, if that `is_in_use`.
-    fn ignored_if(&mut self, is_in_use: bool, key: &str) {
-        self.add_if(is_in_use, &format!("the fluid model ignores `{key}`"), ANY_SPEED);
     }
 }

@@ -1,8 +1,12 @@
 //! What happens in less than a step of the fluid model or within one of its units, and so cannot be resolved by it.
 
 use fabric_model::fault::FaultKind;
+use fabric_model::schemes::AnyScheme;
+use fabric_model::settings::Recovery;
+use fabric_model::units::Duration;
 use fabric_model::{Experiment, Fabric};
 use fabric_records::{Effect, Gap};
+use itertools::Itertools;
 
 use super::buffers::pool_of;
 use super::usage::{SwitchUsage, Usage};
@@ -43,6 +47,49 @@ pub(super) fn find(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
     gaps.add_if(
         usage.switches.iter().any(|it| it.has_paused && swings_past_xoff(it, fabric)),
         "an XOFF threshold is too low for the steps of the fluid model",
+        ANY_SPEED,
+    );
+    gaps.add_if(
+        usage.observed.slows_chains,
+        "a chain of messages takes a step of the fluid model for each, and these links are faster than that",
+        ANY_SPEED,
+    );
+    gaps.add_if(
+        usage.observed.slows_grants,
+        "a grant of credit takes a step of the fluid model, and these links are faster than that",
+        &[Effect::Better],
+    );
+    gaps.add_if(
+        matches!(fabric.scheme, AnyScheme::Timely(_)) && usage.has_queued(),
+        "TIMELY follows the differences between single round trips, which the fluid model averages",
+        ANY_SPEED,
+    );
+    if fabric.settings.routing.balance.has_flowlets() {
+        of_flowlets(fabric, usage, gaps);
+    }
+}
+
+fn of_flowlets(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
+    let routing = &fabric.settings.routing;
+    // A QP's data and its ACKs each take an entry.
+    gaps.add_if(
+        2 * usage.observed.most_qps_at_a_leaf > routing.flowlet_entries as usize,
+        "the fluid model ignores `routing.flowlet_entries`",
+        ANY_SPEED,
+    );
+    let waits = usage.switches.iter().map(|switch| {
+        switch.longest_drain
+            + if switch.was_paused_by_switch { usage.longest_pause } else { Duration::ZERO }
+    });
+    let links = fabric.topology.directed_links().filter(|it| !it.from_host && !it.to_host);
+    let Some((shortest, longest)) = links.map(|it| it.cable.delay).minmax().into_option() else {
+        return;
+    };
+    let skew =
+        waits.max().unwrap_or_default() + usage.observed.step + longest.saturating_sub(shortest);
+    gaps.add_if(
+        fabric.settings.nic.recovery == Recovery::GoBackN && skew.scaled(FABRIC_ERROR) > routing.flowlet_gap,
+        "paths can differ by more than `routing.flowlet_gap`, and go-back-N discards a flowlet that overtakes another",
         ANY_SPEED,
     );
 }

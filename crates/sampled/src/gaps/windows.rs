@@ -47,9 +47,9 @@ pub(super) fn is_calm(span: Span, switches: &[NodeId], evidence: &Evidence<'_>) 
         && holding.all(|it| !switches.iter().any(|node| it.packets.paused_switches.contains(node)))
 }
 
-/// Returns the tags whose pace differed between the engines in the windows within these `spans`. It returns `None` if those
-/// have had too little of their traffic, or if much of it differed, since other tags may then differ at other times.
-pub(super) fn disagreeing_during(spans: &[Span], evidence: &Evidence<'_>) -> Option<Vec<u32>> {
+/// Returns the tags that have traffic in these `spans`, and for which windows there have not shown the same pace under both engines.
+/// It returns `None` if those have had too little of the traffic, or if much of it differed, since any tag may then differ at other times.
+pub(super) fn unanswered_during(spans: &[Span], evidence: &Evidence<'_>) -> Option<Vec<u32>> {
     let survey = evidence.survey?;
     let (mut totals, mut tested) = (BTreeMap::<u32, [Progress; 2]>::new(), 0.0);
     for sample in evidence.samples.iter().filter(|it| it.window.solo_tag().is_none()) {
@@ -68,16 +68,16 @@ pub(super) fn disagreeing_during(spans: &[Span], evidence: &Evidence<'_>) -> Opt
     }
     let all = spans.iter().map(|&it| survey.transmissions_in(it)).fold(0.0, f64::max);
     let bytes: i64 = totals.values().map(|it| it[0].bytes).sum();
-    // The last bytes of a message say little about its pace.
-    let is_slight = |it: &Progress| (it.bytes as f64) < MIN_SHARE_TESTED * bytes as f64;
-    let agrees = |both @ [fluid, packets]: &[Progress; 2]| {
-        both.iter().all(is_slight)
-            || (1.0 / MAX_DISAGREEMENT..MAX_DISAGREEMENT).contains(&(packets.pace() / fluid.pace()))
+    let agrees = |[fluid, packets]: &[Progress; 2]| {
+        (1.0 / MAX_DISAGREEMENT..MAX_DISAGREEMENT).contains(&(packets.pace() / fluid.pace()))
     };
-    totals.retain(|_, it| !agrees(it));
-    let differing: i64 = totals.values().map(|it| it[0].bytes).sum();
+    let differing: i64 = totals.values().filter(|it| !agrees(it)).map(|it| it[0].bytes).sum();
+    let is_open = |tag: &u32| match totals.get(tag) {
+        Some(measured) => !agrees(measured),
+        None => spans.iter().any(|it| survey.may_be_busy(*tag, it.from)),
+    };
     (tested >= MIN_SHARE_TESTED * all && differing as f64 <= MAX_SHARE_DISAGREEING * bytes as f64)
-        .then(|| totals.into_keys().collect())
+        .then(|| (0..evidence.experiment.tags.len() as u32).filter(is_open).collect())
 }
 
 /// Adds the gaps that the samples show.

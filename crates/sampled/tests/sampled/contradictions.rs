@@ -444,6 +444,24 @@ fn a_ring_does_not_starve_an_all_to_all_on_the_qps_that_they_share() {
     }
 }
 
+/// This is an expected failure. When a case is within its factor, move it to the test above.
+#[test]
+fn a_ring_still_holds_up_an_all_to_all_with_the_usual_chunks_by_over_a_quarter() {
+    for (hosts, bytes) in [(2, "16MiB"), (4, "32MiB")] {
+        let text = format!(
+            "topology = {{ kind = 'star', hosts = {hosts}, rate = '100Gbps' }}
+            training = [
+                {{ tag = 'ring', ranks = 'all', bytes = '512MiB', iterations = 1 }},
+                {{ tag = 'experts', ranks = 'all', bytes = '{bytes}', iterations = 1, collective = 'all-to-all', start = '1ms' }},
+            ]"
+        );
+        let key = MetricKey::of_load("experts", CollectiveTime);
+        let [exact, fluid] =
+            [&[], FLUID].map(|it| run_under("dcqcn", &text, it).metrics.get(&key).unwrap());
+        assert!((1.25..1.7).contains(&(fluid / exact)), "{fluid} for {exact}");
+    }
+}
+
 #[test]
 fn the_part_of_a_read_in_a_window_does_not_have_the_share_of_the_whole() {
     let text = "seed = 971260
@@ -614,9 +632,14 @@ fn full_coverage_allows_for_bit_errors_that_no_span_drew() {
         nic.recovery = 'selective-repeat'
         faults = [{ kind = 'bit_errors', a = 'leaf-0', b = 'spine-0', ber = 1e-09, at = '63003us' }]
         span = '20ms'";
-    let drops = run_under("dcqcn", text, &[]).metrics.get(Drops).unwrap();
-    let full = run_under("dcqcn", text, &["engine=sampled", "coverage=100%"]);
-    assert!(drops > 0.0 && full.metrics.get(Drops) == Some(0.0));
+    // Whether the spans draw an error depends on every detail of the fluid model's state.
+    let mut runs = (147738..147758).map(|seed| {
+        let seed = &format!("seed={seed}");
+        let drops = run_under("dcqcn", text, &[seed]).metrics.get(Drops).unwrap();
+        (drops, run_under("dcqcn", text, &[seed, "engine=sampled", "coverage=100%"]))
+    });
+    let (drops, full) =
+        runs.find(|(drops, full)| *drops > 0.0 && full.metrics.get(Drops) == Some(0.0)).unwrap();
     assert!(interval(&full, Drops)[1] >= drops);
 }
 

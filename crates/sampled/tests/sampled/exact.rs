@@ -13,7 +13,7 @@ use crate::runs::{Means, Outcome, run};
 
 const GOES_ON: [&str; 3] = ["engine=sampled", "coverage=10%", "max_exact_work=20e9"];
 
-/// The fluid model ignores this setting, so no time has a bound.
+/// Estimates have not been validated with this setting, so no time has a bound.
 const GAP: &str = "nic.repace=false";
 
 fn run_with(sets: &[&str], means: &Means<'_>) -> Outcome {
@@ -29,16 +29,28 @@ fn an_unsure_run_becomes_the_packet_run() {
 }
 
 #[test]
-fn an_estimate_stands_if_it_is_sure_or_surely_fails_or_packets_are_too_much_work() {
-    for sets in [
-        &[][..],
-        &["requirements.peak_queue=under 1B", "requirements.last_delivery=under 20ms"],
-        &[GAP, "max_exact_work=1e5"],
-    ] {
+fn an_estimate_stands_if_it_surely_passes_or_packets_are_too_much_work() {
+    for sets in [&[][..], &[GAP, "max_exact_work=1e5"]] {
         assert_eq!(run_with(sets, &Means::default()).summary.basis(), Engine::Sampled, "{sets:?}");
     }
     let only_unsure = run_with(&["requirements.last_delivery=under 20ms"], &Means::default());
     assert_eq!(only_unsure.summary.basis(), Engine::Packet);
+}
+
+#[test]
+fn packets_confirm_a_failure_that_is_only_estimated() {
+    let fails = "requirements.last_delivery=under 1ms";
+    let estimate = run_with(&[fails, "max_exact_work=0"], &Means::default());
+    assert!(crate::gaps::interval(&estimate, fabric_measure::Metric::LastDelivery)[0] > 1e6);
+    assert_eq!(run_with(&[fails], &Means::default()).summary.basis(), Engine::Packet);
+}
+
+#[test]
+fn a_condensed_run_that_goes_on_to_packets_keeps_the_samples_of_its_incasts() {
+    let sets = [GAP, "records.max_slice_rows=200"];
+    let [sampled, packets] = [run_with(&sets, &Means::default()), run(&sets, &Means::default())];
+    assert!(packets.summary.condensed.is_some());
+    assert_eq!(sampled.queue_rows, packets.queue_rows);
 }
 
 /// Cancels a run 5 ms into its second simulation.

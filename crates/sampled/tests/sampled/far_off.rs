@@ -6,7 +6,10 @@
 //!
 //! Where the sampled engine is listed, a run that has a limit near the packets' figure must go on until it has that figure.
 //!
-//! The cases are those of journals 600, 721, 960 and 967; see `journal/962-expected-failures-of-the-estimates.md`.
+//! Schemes are ranked by figures, and a wide interval can hold a figure that is far off. So some cases also claim that the figure
+//! is within a quarter of that of packets.
+//!
+//! The first cases are those of journals 600, 721, 960 and 967; see `journal/962-expected-failures-of-the-estimates.md`.
 
 use std::path::Path;
 
@@ -18,11 +21,14 @@ use fabric_scenario::{Request, Scenario};
 use crate::gaps::{FLUID, SAMPLED, interval};
 use crate::runs::{Means, Outcome, run_scenario};
 
-fn run(name: &str, sets: &[&str]) -> Outcome {
+fn load(name: &str, sets: &[&str]) -> Scenario {
     let file = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/far_off/{name}.toml"));
     let sets = crate::for_estimates(sets);
-    let request = Request { scenario: Some(file), sets, ..Request::default() };
-    let scenario = Scenario::load(&request).unwrap();
+    Scenario::load(&Request { scenario: Some(file), sets, ..Request::default() }).unwrap()
+}
+
+fn run(name: &str, sets: &[&str]) -> Outcome {
+    let scenario = load(name, sets);
     run_scenario(&scenario, &scenario.labels()[0], &Means::default())
 }
 
@@ -54,6 +60,29 @@ fn check(name: &str, metric: Metric, wrong: &[Engine]) {
         let decided = run(name, &[SAMPLED, &["max_exact_work=20e9", &limit]].concat());
         let (figure, source) = (decided.metrics.get(metric), decided.sources.get(&metric.into()));
         assert_eq!((figure, source.and_then(|it| it.interval)), (Some(packets[1]), None));
+    }
+}
+
+/// The figure is that of the scenario's one requirement. It must be `wrong` under just these engines, and only the intervals
+/// of those that are `missing` may fail to hold that of packets.
+fn check_figure(name: &str, wrong: &[Engine], missing: &[Engine]) {
+    let scenario = load(name, &[]);
+    let key = &scenario.requirements()[0].key();
+    let packets = run(name, &[]).metrics.get(key).unwrap();
+    for (engine, sets) in [(Fluid, FLUID), (Sampled, SAMPLED)] {
+        let estimate = run(name, sets);
+        let ([low, high], figure) =
+            (interval(&estimate, key.clone()), estimate.metrics.get(key).unwrap());
+        let told =
+            format!("{engine:?} gives {figure} in {low} to {high}, and packets give {packets}");
+        assert_eq!(estimate.summary.estimation.unwrap().breach, None);
+        assert_eq!((low..=high).contains(&packets), !missing.contains(&engine), "{told}");
+        let is_near = (0.8..=1.25).contains(&(figure / packets));
+        assert_eq!(
+            is_near,
+            !wrong.contains(&engine),
+            "{told}. If that is near, take the engine off this case's list"
+        );
     }
 }
 
@@ -110,4 +139,28 @@ cases! {
     all_to_all_on_a_chain_under_hpcc: CollectiveTime, wrong under [];
     timely_at_an_incast: ReadP99, wrong under [Fluid, Sampled];
     isolation_under_credit: IterationTime, wrong under [Fluid, Sampled];
+}
+
+macro_rules! figures {
+    ($($name:ident: wrong under $engines:expr $(, missed by $missing:expr)?;)*) => {$(
+        #[test]
+        fn $name() {
+            check_figure(stringify!($name), &$engines, &[$($missing)?]);
+        }
+    )*};
+}
+
+figures! {
+    writes_behind_trimming_uplinks: wrong under [];
+    all_to_alls_on_adaptive_flowlets: wrong under [];
+    many_short_reads: wrong under [];
+    reads_from_a_host_that_crashes: wrong under [Sampled];
+    slowest_token: wrong under [];
+    reads_from_the_same_leaf: wrong under [Fluid];
+    ring_that_meets_a_read: wrong under [Fluid, Sampled];
+    all_to_all_that_reads_have_slowed: wrong under [Fluid, Sampled];
+    unlike_jobs_with_one_tag: wrong under [Fluid, Sampled];
+    short_all_to_alls_beside_a_job_under_hpcc: wrong under [Fluid, Sampled], missed by Fluid;
+    tail_of_a_busy_client_under_nscc: wrong under [Fluid, Sampled];
+    median_of_busy_clients_under_nscc: wrong under [Fluid, Sampled];
 }

@@ -273,3 +273,49 @@ fn a_clear_to_send_that_joins_a_draining_queue_waits_only_for_what_is_left_of_it
         assert_near(("dcqcn", text), engine, CollectiveTime, 0.15);
     }
 }
+
+#[test]
+fn a_read_is_no_slower_for_coming_two_to_the_26_steps_after_another() {
+    let slowest = |count| {
+        let text = format!(
+            "topology = {{ kind = 'star', hosts = 9 }}
+             reads = [{{ servers = 2, clients = 1, bytes = '20kB', count = {count}, every = '335544320us' }}]"
+        );
+        let outcome = run(&text, FLUID);
+        assert_eq!(outcome.summary.estimation.unwrap().step_ns, 5_000);
+        [ReadMax, PeakQueue].map(|it| outcome.metrics.get(it).unwrap())
+    };
+    assert_eq!(slowest(10), slowest(1));
+}
+
+#[test]
+fn condensing_changes_no_fluid_run_under_the_ideal_schedule() {
+    let text = "profile = 'ideal'
+        topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 2, leaf_uplinks = 4 }
+        training = [{ ranks = 16, bytes = '8MB', iterations = 4 }]";
+    let [whole, condensed] = ["records.max_slice_rows=8000000", "records.max_slice_rows=5"]
+        .map(|it| run(text, &["engine=fluid", it]));
+    assert_eq!(whole.summary.digest, condensed.summary.digest);
+    assert_eq!(whole.metrics, condensed.metrics);
+}
+
+/// A read is under way when its client is cut off, and the next comes 3 ms after that has ended.
+#[test]
+fn a_new_message_reveals_what_was_lost_while_its_receiver_was_cut_off() {
+    let text = "topology = { kind = 'star', hosts = 4 }
+        reads = [{ servers = '1', clients = '0', bytes = '256KiB', count = 3, every = '5ms' }]
+        faults = [{ kind = 'isolate', a = 0, at = '5010us', for = '2ms' }]";
+    assert_near(("dcqcn", text), FLUID, ReadMax, 0.05);
+}
+
+#[test]
+fn the_trimmed_headers_of_a_large_incast_are_its_deepest_queue() {
+    let text = "topology = { kind = 'star', hosts = 101, rate = '400Gbps' }
+        reads = [{ servers = '1-100', clients = '0', count = 2, bytes = '512KiB', every = '3ms' }]
+        priorities.lossless = []
+        nic.recovery = 'selective-repeat'
+        switch.trimming.enabled = true";
+    for scheme in ["nscc", "dctcp", "hpcc", "rccc"] {
+        assert_near((scheme, text), FLUID, PeakQueue, 0.3);
+    }
+}

@@ -92,7 +92,7 @@ fn the_tables_have_every_message_once_and_the_pauses_of_packets() {
 #[test]
 fn gaps_of_the_fluid_model_close_unless_a_drift_could_fill_a_queue() {
     for (limit, open) in [("switch.queue_limit=none", 0), ("switch.queue_limit=5MB", 1)] {
-        let sets = ["nic.cnp_priority=3", limit];
+        let sets = ["watchdog.bound=1ms", "nic.rto=200us", limit];
         let [fluid, full] =
             [&["engine=fluid"][..], &FULL].map(|it| run(&[&sets, it].concat(), &Means::default()));
         assert!(fluid.summary.estimation.unwrap().gaps.len() > open);
@@ -436,9 +436,9 @@ fn an_interval_allows_for_the_other_paths_of_flowlets() {
         routing = { balance = 'adaptive-flowlet', flowlet_gap = '256us' }
         span = '200us'";
     let [packets, full] = [&[][..], &FULL[..2]].map(|it| run_under("swift", text, it));
-    let [exact, figure] =
-        [&packets, &full].map(|it| it.metrics.get(Metric::CollectiveTime).unwrap());
-    assert!(figure > 1.5 * exact, "{figure} for {exact}");
+    let exact = packets.metrics.get(Metric::CollectiveTime).unwrap();
+    let reason = full.sources[&Metric::CollectiveTime.into()].unbounded.as_deref();
+    assert!(reason.is_some_and(|it| it.contains("flowlets")), "{reason:?}");
     assert!(interval(&full, Metric::CollectiveTime)[0] <= exact);
 }
 
@@ -470,4 +470,41 @@ fn an_interval_allows_for_a_pause_that_outlasts_a_span() {
     assert!(
         Some(interval(&full, Metric::LongestPause)[1]) >= packets.metrics.get(Metric::LongestPause)
     );
+}
+
+#[test]
+fn a_read_whose_ack_crosses_a_hand_over_keeps_the_time_of_its_delivery() {
+    let text = "topology = { kind = 'star', hosts = 20 }
+        writes = [{ servers = '0', clients = '1-16', in_turn = true, count = 16, bytes = '16MB' }]
+        reads = [{ servers = '0', clients = '17-19', bytes = '16KiB', count = 400, within = '18ms' }]";
+    let [packets, full] = [&[][..], &FULL].map(|it| run_under("pfc-only", text, it));
+    assert!(full.summary.seams().len() > 4);
+    let [exact, figure] = [packets, full].map(|it| it.metrics.get(Metric::ReadMax).unwrap());
+    assert!((figure / exact - 1.0).abs() < 0.25, "{figure} for {exact}");
+}
+
+#[test]
+fn no_span_ends_while_the_fluid_model_waits_for_a_timeout_after_an_outage() {
+    let text = "topology = { kind = 'star', hosts = 4 }
+        nic.rto = '8ms'
+        reads = [{ tag = 'cut', servers = '1', clients = '0', bytes = '256KiB', start = '1ms' },
+                 { servers = '3', clients = '2', bytes = '256KiB', count = 40, every = '500us' }]
+        faults = [{ kind = 'isolate', a = 0, at = '1010us', for = '1ms' }]";
+    let [fluid, full] = [&["engine=fluid"][..], &FULL].map(|it| run_under("dcqcn", text, it));
+    let waited = fluid.metrics.get(MetricKey::of_load("cut", Metric::LastDelivery)).unwrap();
+    assert!(waited > 8e6 && full.summary.seams().len() > 1);
+    assert!(
+        full.sampling().windows[0].until_ns as f64 > waited - 100e3,
+        "{:?}",
+        full.sampling().windows
+    );
+}
+
+#[test]
+fn the_senders_of_collectives_back_off_at_full_coverage_too() {
+    let text = "topology = { kind = 'star', hosts = 16 }
+        training = [{ ranks = 16, collective = 'gather', bytes = '16MB', iterations = 4, compute = '3ms' }]";
+    let [packets, full] = [&[][..], &FULL].map(|it| run_under("dcqcn", text, it));
+    assert!(full.summary.seams().len() > 1 && !packets.backed_off.is_empty());
+    assert_eq!(full.backed_off, packets.backed_off);
 }

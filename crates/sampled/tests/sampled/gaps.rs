@@ -272,7 +272,7 @@ fn feedback_that_data_can_hold_up_or_that_loads_a_link_leaves_times_open() {
     assert_eq!(interval(&large_grants, ReadP99)[1], f64::INFINITY);
     for (settings, key) in [
         ("nic.ack_priority = 0\npriorities.strict = [3, 6]", "nic.ack_priority"),
-        ("priorities = { strict = [], weights = [1, 1, 1, 99, 1, 1, 1, 1] }", "nic.cnp_priority"),
+        ("priorities = { strict = [], weights = [1, 1, 1, 99, 1, 1, 1, 1] }", "priorities.weights"),
     ] {
         assert_held(&format!("{CLOS}{READS}{settings}"), &[ReadP99], key);
     }
@@ -294,7 +294,7 @@ fn frames_that_take_longer_than_a_step_leave_the_times_of_other_priorities_open(
         priorities = { lossless = [3, 4], strict = [4, 6] }
         writes = [{ servers = '0', clients = '1', bytes = '4MiB' }]
         reads = [{ servers = '1', clients = '0', bytes = '256B', count = 20, every = '1ms', priority = 4 }]";
-    assert_held(text, &[ReadP50], "frame");
+    assert_held(text, &[ReadP50], "`packet.payload`");
 }
 
 #[test]

@@ -154,3 +154,17 @@ fn a_slow_receiver_can_pause_although_the_fluid_model_has_no_pause() {
         assert!(0.0 < figure && figure <= interval(&sampled, metric)[1], "{metric}");
     }
 }
+
+/// Packets take 24 µs here, and the fluid model 67.
+#[test]
+fn steps_that_outlast_a_round_trip_leave_the_better_side_open_under_credit() {
+    let text = "seed = 1440
+        topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 4, rate = '100Gbps' }
+        writes = [{ servers = '20,31,17,25,14,0,9,24,5,27,4,18', clients = '11,26,8,29', count = 8, bytes = '64KiB', stripes = 4 }]
+        routing.balance = 'adaptive-flowlet'
+        nic = { recovery = 'selective-repeat', qps = 4 }
+        fluid_steps = 'long'";
+    let exact = run_under("rccc", text, &[]).metrics.get(WriteP99).unwrap();
+    let [low, high] = interval(&run_under("rccc", text, FLUID), WriteP99);
+    assert!((low..=high).contains(&exact) && high.is_finite(), "{low} to {high} for {exact}");
+}

@@ -9,6 +9,7 @@ mod figures;
 mod full_coverage;
 mod gaps;
 mod hand_over;
+mod inputs;
 mod intervals;
 mod runs;
 mod turns;

@@ -1,5 +1,6 @@
 //! Whole sampled runs.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -21,6 +22,7 @@ pub struct Means<'a> {
     pub executor: Option<&'a dyn WindowExecutor>,
     /// The run is cancelled when it reports this much progress.
     pub stop_at: Option<f64>,
+    pub on_progress: Option<&'a (dyn Fn(f64) + Sync)>,
     pub observer: Option<&'a dyn Observer>,
     /// The run's cancellation, if another has to set that.
     pub should_stop: Option<&'a AtomicBool>,
@@ -32,6 +34,9 @@ pub struct Outcome {
     pub sources: Provenances,
     pub broken_promises: Vec<String>,
     pub message_rows: usize,
+    /// The hosts that have backed off.
+    pub backed_off: BTreeSet<u32>,
+    pub queue_rows: usize,
 }
 
 impl Outcome {
@@ -53,6 +58,7 @@ pub fn run_scenario(scenario: &Scenario, scheme: &str, means: &Means<'_>) -> Out
     let own = AtomicBool::new(false);
     let should_stop = means.should_stop.unwrap_or(&own);
     let on_progress = &|share| {
+        means.on_progress.inspect(|it| it(share));
         should_stop.fetch_or(means.stop_at.is_some_and(|it| share >= it), Ordering::Relaxed);
     };
     let simulation = Simulation {
@@ -72,12 +78,18 @@ pub fn run_scenario(scenario: &Scenario, scheme: &str, means: &Means<'_>) -> Out
         true => Default::default(),
         false => Metrics::of(&summary, &Records::read(&run).unwrap(), Some(&setup)).unwrap(),
     };
+    let (records, mut backed_off) = (Records::read(&run).ok(), BTreeSet::new());
+    if let Some(records) = &records {
+        records.backoffs.for_each(|it| _ = backed_off.insert(it.host)).unwrap();
+    }
     Outcome {
+        backed_off,
+        queue_rows: run.rows::<fabric_records::QueueRow>().map_or(0, Iterator::count),
         summary,
         metrics,
         sources,
         broken_promises: fabric_check::check(&run).unwrap().broken(),
-        message_rows: Records::read(&run).map_or(usize::MAX, |it| it.messages.len()),
+        message_rows: records.map_or(usize::MAX, |it| it.messages.len()),
     }
 }
 
@@ -308,4 +320,41 @@ fn a_run_resumes_in_its_fluid_pass_and_among_its_windows() {
     assert_eq!(resumed.summary.digest, whole.summary.digest);
     assert!(resumed.summary.resumed_from_ns.is_some());
     assert!(worker.windows.into_inner() < whole.sampling().windows.len());
+}
+
+#[test]
+fn the_share_done_allows_for_a_window_from_the_start() {
+    /// Notes that the window from the start of the run has begun, and has the run report its share before it goes on.
+    #[derive(Default)]
+    struct Holder {
+        is_holding: AtomicBool,
+        share: std::sync::Mutex<Option<f64>>,
+    }
+    impl WindowExecutor for Holder {
+        fn run(
+            &self,
+            task: &WindowTask,
+            experiment: &Experiment,
+            stop: &AtomicBool,
+        ) -> Result<Sample, Error> {
+            if format!("{task:?}").contains("all of a few reads") {
+                self.is_holding.store(true, Ordering::Relaxed);
+                while self.share.lock().unwrap().is_none() {
+                    std::thread::sleep(Duration::from_millis(10));
+                }
+            }
+            task.run(experiment, 1, stop)
+        }
+    }
+    let holder = &Holder::default();
+    let on_progress = &|share| {
+        if holder.is_holding.load(Ordering::Relaxed) {
+            holder.share.lock().unwrap().get_or_insert(share);
+        }
+    };
+    let means =
+        Means { executor: Some(holder), on_progress: Some(on_progress), ..Means::default() };
+    run(&["engine=sampled", "coverage=10%", "requirements.read_p99=under 1ms"], &means);
+    let share = holder.share.lock().unwrap().unwrap();
+    assert!(share < 0.9, "{share}");
 }

@@ -1,4 +1,4 @@
-//! Faults that leave paths unequal cost an interval its ends, unless they are like those of the halls.
+//! Faults that leave paths unequal cost an interval its ends, unless windows have measured its load on them.
 
 use fabric_measure::Metric::{BusBandwidth, ReadP99};
 use fabric_measure::MetricKey;
@@ -50,41 +50,58 @@ fn is_open(scheme: &str, text: &str) -> bool {
 }
 
 #[test]
-fn a_hall_whose_leaf_has_lost_one_of_two_spines_keeps_its_widths() {
-    let [low, high] = held("dcqcn", &(hall(2, 24, &[down(5, 1)]) + SPRAYED));
-    assert!(high / low < 2.0, "{low} to {high}");
+fn a_leaf_that_has_lost_one_of_two_spines_leaves_times_open() {
+    let text = hall(2, 24, &[down(5, 1)]) + SPRAYED;
+    assert_eq!(held("dcqcn", &text), [0.0, f64::INFINITY]);
+    assert!(is_open("dcqcn", &text));
+    assert_eq!(interval(&run_under("dcqcn", &text, FLUID), ReadP99), [0.0, f64::INFINITY]);
 }
 
 #[test]
 fn leaves_of_a_hall_that_have_lost_different_paths_leave_times_open() {
-    let with = |faults: &[String]| is_open("dcqcn", &(hall(3, 24, faults) + SPRAYED));
-    assert!(with(&[down(5, 1), down(4, 0)]));
-    assert!(!with(&[down(5, 1), down(4, 1)]));
-}
-
-#[test]
-fn reads_and_what_no_hall_had_stay_open() {
-    let text = hall(2, 24, &[down(5, 1)]) + SPRAYED;
-    assert!(!is_open("dcqcn", &text));
-    assert_eq!(interval(&run_under("dcqcn", &text, FLUID), ReadP99), [0.0, f64::INFINITY]);
-    assert!(is_open("dcqcn", &text.replace("compute = '9ms', ", "")));
-    assert!(is_open("dcqcn", &text.replace("adaptive-packet", "spray")));
+    assert!(is_open("dcqcn", &(hall(3, 24, &[down(5, 1), down(4, 0)]) + SPRAYED)));
 }
 
 /// The fluid model has little over half of the bandwidth of packets here, and its windows agree with it.
 #[test]
 fn windows_do_not_answer_for_a_slow_uplink_of_an_oversubscribed_leaf() {
     held("dcqcn", &(hall(8, 8, &[slow(25)]) + SPRAYED));
-    let [oversubscribed, full] = [12, 24].map(|it| {
-        interval(&run_under("dcqcn", &(hall(4, it, &[slow(25)]) + SPRAYED), FLUID), key())
-    });
-    assert!(oversubscribed[0] > 0.0 && oversubscribed[1].is_infinite() && full[1].is_finite());
+    assert!(is_open("dcqcn", &(hall(4, 12, &[slow(25)]) + SPRAYED)));
 }
 
 #[test]
-fn under_telemetry_a_hall_keeps_its_widths_only_if_a_slow_link_takes_little() {
-    assert!(!is_open("hpcc", &hall(8, 24, &[slow(25)])));
-    for (spines, uplinks, gbps) in [(4, 24, 25), (8, 8, 25), (8, 24, 10)] {
+fn windows_answer_only_for_the_loads_that_they_have_had() {
+    let starts = 3..30;
+    let brief = starts.clone().map(|ms| {
+        format!("{{ tag = 'at-{ms}', ranks = '136,4', bytes = '4KiB', start = '{ms}ms' }},")
+    });
+    let text = (hall(8, 24, &[slow(25)]) + SPRAYED)
+        .replace("training = [", &format!("training = [{}", String::from_iter(brief)));
+    let outcome = run_under(
+        "dcqcn",
+        &text,
+        &[SAMPLED, &["requirements.b.bus_bandwidth=over 1MB/s"]].concat(),
+    );
+    assert!(interval(&outcome, key())[1].is_finite());
+    let windows = &outcome.sampling().windows;
+    let is_unseen = |ms: &u64| {
+        windows
+            .iter()
+            .all(|it| it.until_ns < ms * 1_000_000 || it.from_ns > ms * 1_000_000 + 100_000)
+    };
+    let unseen = Vec::from_iter(starts.filter(is_unseen));
+    assert!(!unseen.is_empty());
+    for ms in unseen {
+        assert_eq!(
+            interval(&outcome, MetricKey::of_load(&format!("at-{ms}"), BusBandwidth)),
+            [0.0, f64::INFINITY]
+        );
+    }
+}
+
+#[test]
+fn under_telemetry_a_slow_link_leaves_times_open() {
+    for (spines, uplinks, gbps) in [(8, 24, 25), (4, 24, 25), (8, 8, 25), (8, 24, 10)] {
         assert!(is_open("hpcc", &hall(spines, uplinks, &[slow(gbps)])), "{spines}, {uplinks}");
     }
 }

@@ -5,6 +5,7 @@
 
 use fabric_engine::Placement;
 use fabric_model::random::Random;
+use fabric_records::ScratchFolder;
 use fabric_scenario::{Request, Scenario};
 use serde::Serialize;
 
@@ -29,6 +30,15 @@ pub enum Theme {
     Varied,
     /// One or two loads of any kind on 32 hosts of any fabric, under any scheme.
     Mixed,
+    /// A mixed scenario with a further load, setting or scheme that only this theme has.
+    Wider,
+}
+
+impl Theme {
+    /// Returns the theme of the scenario with this `number`, among those on which the widths of intervals are measured.
+    pub(super) fn of_intervals(number: u64) -> Self {
+        if number.is_multiple_of(3) { Self::Wider } else { Self::Mixed }
+    }
 }
 
 const THEMES: [Theme; 5] =
@@ -68,7 +78,7 @@ impl Dice {
 }
 
 impl Drawn {
-    /// Any 20 consecutive numbers have each theme but the last three under each scheme.
+    /// Any 20 consecutive numbers have each theme but the last four under each scheme.
     pub fn new(number: u64) -> Self {
         Self::of_theme(number, THEMES[(number % THEMES.len() as u64) as usize])
     }
@@ -89,6 +99,7 @@ impl Drawn {
                 return Self::accepted(number, theme, || super::varied::draw(&mut dice.0));
             }
             Theme::Mixed => return Self::accepted(number, theme, || super::mixed::draw(dice)),
+            Theme::Wider => return Self::accepted(number, theme, || super::wider::draw(dice)),
             Theme::Experts => (vec![OF_EXPERTS], experts(sizes, dice)),
             Theme::Hall => {
                 (vec![OF_HALL], hall_fabric(dice) + &hall_jobs(dice) + &hall_storage(dice))
@@ -138,16 +149,28 @@ impl Drawn {
 
     /// Returns why the fluid engine cannot simulate it, if it cannot.
     pub(super) fn refusal(&self) -> Result<Option<String>, crate::Error> {
-        let experiment =
-            self.load(vec!["engine=fluid".to_owned()])?.build(&self.scheme, self.number)?;
+        let experiment = match self.load(vec!["engine=fluid".to_owned()]) {
+            // Its flows may be between hosts that no switch joins.
+            Err(error) if self.theme == Theme::Wider => return Ok(Some(error.to_string())),
+            loaded => loaded?.build(&self.scheme, self.number)?,
+        };
         Ok(fabric_sampled::check_engine(&experiment, &Placement::Threads(1))
             .err()
             .map(|it| it.to_string()))
     }
 
     /// Loads the scenario, with `sets` laid over it.
-    pub(super) fn load(&self, sets: Vec<String>) -> Result<Scenario, fabric_scenario::Error> {
-        Scenario::load(&Request { text: Some(self.toml.clone()), sets, ..Request::default() })
+    pub(super) fn load(&self, sets: Vec<String>) -> Result<Scenario, crate::Error> {
+        let mut request = Request { text: Some(self.toml.clone()), sets, ..Request::default() };
+        if self.theme != Theme::Wider || !self.toml.contains(super::wider::FLOWS) {
+            return Ok(Scenario::load(&request)?);
+        }
+        let folder = ScratchFolder::new()?;
+        let file = folder.path().join("flows.csv");
+        let flows = super::wider::flows(&mut Dice(Random::new(self.number, "flows", 0)));
+        std::fs::write(&file, flows).map_err(|it| crate::Error::Write(file.clone(), it))?;
+        request.sets.push(format!("flows=[{{ file = {:?} }}]", file.to_string_lossy()));
+        Ok(Scenario::load(&request)?)
     }
 }
 

@@ -14,7 +14,7 @@ use crate::scratch::on_threads;
 /// The spans of a small scenario are one of these shares of its length.
 const SHARES_OF_SPANS: [f64; 4] = [0.05, 0.1, 0.2, 0.4];
 
-/// These have a width only at full coverage. Those of one kind share their row for any run.
+/// These have a width only at full coverage. Those of one kind share their row.
 const FURTHER_KINDS: [&[Metric]; 2] = {
     use Metric::*;
     [
@@ -50,7 +50,8 @@ pub fn observe_small(
     let (numbers, done) = (Vec::from_iter(numbers), std::sync::atomic::AtomicUsize::new(0));
     let latency_ns = fabric_model::settings::SwitchSettings::default().latency.as_nanos();
     let observe = |&number: &u64| {
-        let theme = if number.is_multiple_of(2) { Theme::Mixed } else { Theme::Varied };
+        let theme =
+            if number.is_multiple_of(2) { Theme::of_intervals(number / 2) } else { Theme::Varied };
         let drawn = Drawn::of_theme(number, theme);
         let earlier = done.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
         on_progress(earlier as f64 / numbers.len() as f64);
@@ -73,6 +74,5 @@ pub fn observe_small(
 
 /// Returns the table of widths at full coverage as CSV, given what was observed in `halls` and in `small` scenarios.
 pub fn table(halls: &[Observation], small: &[Observation]) -> String {
-    let of_halls = [widths::OF_HALLS, &[Metric::PausedShare, Metric::PausedShareMax]].concat();
-    widths::table_of(halls, small, &of_halls, &[&widths::KINDS[..], &FURTHER_KINDS].concat())
+    widths::table_of(halls, small, &[&widths::KINDS[..], &FURTHER_KINDS].concat())
 }

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use fabric_measure::{Figure, MetricKey, Metrics, Provenances, Setup};
+use fabric_measure::{Figure, MetricKey, Metrics, Provenances, Setup, Unit};
+use fabric_model::Experiment;
 use fabric_records::{Estimation, Records, Status};
 use fabric_scenario::Scenario;
 
@@ -66,6 +67,8 @@ pub(super) struct Measured {
     /// What an estimate rests on. A table of runs keeps neither of these.
     pub sources: Provenances,
     pub estimation: Option<Box<Estimation>>,
+    /// How an estimate has broken physics, if it has.
+    pub breach: Option<String>,
 }
 
 impl Measured {
@@ -79,7 +82,16 @@ impl Measured {
             let interval = sources.get(key).and_then(|it| it.interval).unwrap_or([figure; 2]);
             (key.clone(), Estimate { figure, interval })
         });
+        let experiment = &scenario.build(&drawn.scheme, drawn.number)?;
+        let breach =
+            summary.estimation.as_ref().filter(|_| summary.sampling.is_none()).and_then(|it| {
+                let keys = scenario.requirements().iter().map(|it| it.key());
+                let mut figures = keys.filter_map(|key| Some((metrics.get(&key)?, key)));
+                figures.find_map(|(figure, key)| beaten_bound(figure, &key, it, experiment))
+            });
+        let breach = summary.estimation.as_ref().and_then(|it| it.breach.clone()).or(breach);
         Ok(Self {
+            breach,
             figures: figures.collect(),
             is_finished: summary.status == Status::Finished,
             digest: summary.digest.clone().unwrap_or_default(),
@@ -99,4 +111,17 @@ impl Measured {
         figures.sort_by(|a, b| a.0.total_cmp(&b.0));
         Some(figures)
     }
+}
+
+/// Says so if a fluid `figure` is better than any run of the `experiment` can have, by more than the model resolves.
+fn beaten_bound(
+    figure: f64,
+    key: &MetricKey,
+    run: &Estimation,
+    experiment: &Experiment,
+) -> Option<String> {
+    let bound = fabric_explain::best_possible(experiment, key)?.figure.0;
+    let steps = if key.metric.unit() == Unit::Nanoseconds { 2.0 * run.step_ns as f64 } else { 0.0 };
+    (key.metric.better().lead(figure, bound) > steps + 0.05 * bound)
+        .then(|| format!("{key} is {figure}, and no run can beat {bound}"))
 }

@@ -9,10 +9,12 @@
 pub mod corpus;
 mod draw;
 pub mod full_coverage;
+pub mod inputs;
 mod measured;
 mod mixed;
 pub mod render;
 mod varied;
+mod wider;
 pub mod widths;
 
 use std::ops::Range;
@@ -20,7 +22,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use fabric_measure::{Figure, Metric, MetricKey, Unit};
 use rayon::prelude::*;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 pub use draw::{Drawn, Theme};
 
@@ -62,6 +64,8 @@ pub struct Case {
     pub coverage_as_large: f64,
     /// Whether its reads also had packets alone, which neither coverage counts.
     pub has_solo: bool,
+    /// How its estimates have broken physics.
+    pub breaches: Vec<String>,
     /// The figures that its requirements name.
     pub figures: Vec<Comparison>,
     /// All its figures that have a width.
@@ -90,7 +94,7 @@ pub struct Comparison {
 }
 
 /// A figure with its interval.
-#[derive(Clone, Copy, Serialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Estimate {
     /// The figure.
     pub figure: Figure,
@@ -109,6 +113,7 @@ impl Case {
         Self {
             observations: widths::Observation::all(drawn.number, packets, estimates),
             drawn,
+            breaches: estimates.iter().filter_map(|it| it.breach.clone()).collect(),
             figures,
             coverage: sampled.coverage,
             coverage_as_large: large.coverage,
@@ -202,7 +207,7 @@ pub fn validate(plan: &Plan, on_progress: &(dyn Fn(f64) + Sync)) -> Result<Vec<C
     })
 }
 
-/// Runs a [mixed](Theme::Mixed) scenario for each of the `numbers`, and returns all its estimates beside three packet runs.
+/// Runs a [mixed](Theme::Mixed) or a [wider](Theme::Wider) scenario for each of the `numbers`, and returns all its estimates beside three packet runs.
 /// One that an engine refuses is left out. `on_progress` gets the share of the scenarios that are done.
 pub fn observe_mixed(
     numbers: Range<u64>,
@@ -213,7 +218,7 @@ pub fn observe_mixed(
     let (numbers, done) = (Vec::from_iter(numbers), AtomicUsize::new(0));
     let latency_ns = fabric_model::settings::SwitchSettings::default().latency.as_nanos();
     let observe = |&number: &u64| {
-        let drawn = Drawn::of_theme(number, Theme::Mixed);
+        let drawn = Drawn::of_theme(number, Theme::of_intervals(number));
         on_progress(done.fetch_add(1, Ordering::Relaxed) as f64 / numbers.len() as f64);
         if drawn.refusal()?.is_some() {
             return Ok(Vec::new());

@@ -77,7 +77,11 @@ fn tables(cases: &[Case], limits: &str) -> String {
         cases.iter().filter(|it| it.has_solo).count(),
         cases.len(),
     );
-    format!("{}\n\n{}\n\n{}", figures(cases), totals(cases), textwrap::fill(&note, 100))
+    let breaches = cases.iter().flat_map(|Case { drawn, breaches, .. }| {
+        breaches.iter().map(|it| format!("\nIn {} under {}, {it}.", drawn.number, drawn.scheme))
+    });
+    let (note, breaches) = (textwrap::fill(&note, 100), String::from_iter(breaches));
+    format!("{}\n\n{}\n\n{note}{breaches}", figures(cases), totals(cases))
 }
 
 fn table<const N: usize>(headings: [&str; N]) -> Table {

@@ -3,12 +3,9 @@
 //! An error is counted in units of its figure's [scale](Width::scale), and a width is a quantile of their sizes.
 //! The large errors are too few to show a side, so an interval reaches as far each way.
 //!
-//! - The halls give rows that hold `IN_HALLS` of their figures. Such a row is only for runs that are like those halls.
-//! - All scenarios together give rows for any run. A wrong mark must be far rarer there than one in as many scenarios as
-//!   we can run, so the tail of the errors is extended to `IN_ANY_RUN`.
+//! A wrong mark must be far rarer than one in as many scenarios as we can run, so the tail of the errors is extended to `CONFIDENCE`.
 
 use std::collections::BTreeSet;
-use std::f64::consts::LN_2;
 use std::path::Path;
 
 use fabric_measure::estimates::{Evidence, Width};
@@ -17,17 +14,16 @@ use fabric_measure::{Metric, MetricKey};
 use fabric_records::Engine;
 use serde::{Deserialize, Serialize};
 
-use super::Measured;
+use super::{Estimate, Measured};
 use crate::Error;
 
-/// The share of the figures that each kind of row is to hold.
-const IN_HALLS: f64 = 0.95;
-const IN_ANY_RUN: f64 = 0.999;
+/// The share of the figures that a row is to hold.
+const CONFIDENCE: f64 = 0.999;
 
 /// The values of [`Width::weight_of_spread`] that are tried.
 const WEIGHTS_OF_SPREAD: [f64; 6] = [0.0, 0.125, 0.25, 0.5, 1.0, 2.0];
 
-/// The metrics that have a width. Those of one kind share their row for any run, so that it rests on more figures.
+/// The metrics that have a width. Those of one kind share their row, so that it rests on more figures.
 pub(super) const KINDS: [&[Metric]; 5] = {
     use Metric::*;
     [
@@ -46,29 +42,10 @@ pub(super) const KINDS: [&[Metric]; 5] = {
     ]
 };
 
-/// The metrics that get a row of halls. The errors of the others depend too much on the kind of load for so narrow a row.
-pub(super) const OF_HALLS: &[Metric] = {
-    use Metric::*;
-    &[
-        IterationTime,
-        IterationP99,
-        ExposedCommunication,
-        CollectiveTime,
-        BusBandwidth,
-        BusBandwidthMin,
-        ReadP50,
-        ReadP99,
-        ReadMax,
-        WriteP50,
-        WriteP99,
-        WriteMax,
-    ]
-};
-
 /// A row needs figures from at least so many scenarios.
 const MIN_SCENARIOS: usize = 15;
 
-/// A row is divided only if each part has so many figures, of which one lies beyond [`IN_ANY_RUN`].
+/// A row is divided only if each part has so many figures, of which one lies beyond [`CONFIDENCE`].
 const MIN_FIGURES_TO_DIVIDE: usize = 1000;
 
 /// See [`fabric_model::settings::FluidSteps::Short`].
@@ -91,8 +68,12 @@ pub struct Observation {
     pub step_ns: u64,
     /// What the run has shown about its error.
     pub evidence: Evidence,
-    /// Whether a gap has widened its interval.
-    pub has_gap: bool,
+    /// The gap that has widened its interval, if one has.
+    pub gap: Option<String>,
+    /// Its figure and its interval.
+    pub estimate: Estimate,
+    /// How its run has broken physics, if it has.
+    pub breach: Option<String>,
     /// The figure in each packet run, in ascending order.
     pub packets: Vec<f64>,
 }
@@ -117,7 +98,9 @@ impl Observation {
                     hosts: estimation.hosts,
                     step_ns: estimation.step_ns,
                     evidence: source.evidence?,
-                    has_gap: source.unbounded.is_some(),
+                    gap: source.unbounded.clone(),
+                    estimate: run.figures[key],
+                    breach: run.breach.clone(),
                     packets: Some(packets).filter(|all| all.iter().all(|it| it.is_finite()))?,
                 })
             },
@@ -150,37 +133,25 @@ pub fn kept(
 
 /// Returns the table of widths as CSV, given what was observed in `halls` and in `small` scenarios.
 pub fn table(halls: &[Observation], small: &[Observation]) -> String {
-    table_of(halls, small, OF_HALLS, &KINDS)
+    table_of(halls, small, &KINDS)
 }
 
-/// Does as [`table`], with rows of halls for the `metrics_of_halls`, and rows for any run for these `kinds` of metric.
+/// Does as [`table`], for these `kinds` of metric.
 pub(super) fn table_of(
     halls: &[Observation],
     small: &[Observation],
-    metrics_of_halls: &[Metric],
     kinds: &[&[Metric]],
 ) -> String {
-    // What a gap allows for needs no width. Gaps seldom bite in a hall, and an error beyond a factor of two shows when one has.
-    let is_of_model = |it: &&Observation| !it.has_gap || it.errors().all(|it| it.abs() < LN_2);
-    let of_halls = halls.iter().filter(is_of_model).filter(|it| it.evidence.busy_ns > 0.0);
+    // What a gap allows for needs no width.
     let of_row = |it: &Observation| {
         let basis = if it.evidence.is_tested { Engine::Sampled } else { Engine::Fluid };
-        (!it.has_gap).then(|| Observation { basis, ..it.clone() })
+        it.gap.is_none().then(|| Observation { basis, ..it.clone() })
     };
-    let of_any_run = Vec::from_iter(halls.iter().chain(small).filter_map(of_row));
-    let schemes = BTreeSet::from_iter(halls.iter().map(|it| it.scheme.as_str()));
-    let mut rows = Vec::new();
+    let (all, mut rows) =
+        (Vec::from_iter(halls.iter().chain(small).filter_map(of_row)), Vec::new());
     for engine in [Engine::Sampled, Engine::Fluid] {
-        for &metric in metrics_of_halls {
-            // A scheme with enough halls gets a row of its own, which comes first.
-            for &scheme in &schemes {
-                let own = of_halls.clone().filter(|it| it.scheme == scheme);
-                rows.extend(row_of_halls(&chosen(own, engine, &[metric])));
-            }
-            rows.extend(row_of_halls(&chosen(of_halls.clone(), engine, &[metric])));
-        }
         for kind in kinds {
-            for row in rows_for_any_run(&chosen(of_any_run.iter(), engine, kind), engine) {
+            for row in rows_by_step(&chosen(all.iter(), engine, kind), engine) {
                 rows.extend(kind.iter().map(|&metric| Width { metric, ..row.clone() }));
             }
         }
@@ -204,53 +175,36 @@ fn chosen<'a>(
 }
 
 /// Windows correct less well after long steps, so sampled figures have a row for each kind of step, if each has enough figures.
-fn rows_for_any_run(all: &[&Observation], engine: Engine) -> Vec<Width> {
-    let of = |some: &[&Observation]| row(some, IN_ANY_RUN, extended_quantile);
+fn rows_by_step(all: &[&Observation], engine: Engine) -> Vec<Width> {
     let (short, long): (Vec<_>, Vec<_>) =
         all.iter().partition(|it| it.step_ns <= MAX_SHORT_STEP_NS);
     if engine != Engine::Sampled || short.len().min(long.len()) < MIN_FIGURES_TO_DIVIDE {
-        return Vec::from_iter(of(all));
+        return Vec::from_iter(row(all));
     }
-    let of_short = of(&short).map(|it| Width { most_step_ns: Some(MAX_SHORT_STEP_NS), ..it });
-    of_short.into_iter().chain(of(&long)).collect()
+    let of_short = row(&short).map(|it| Width { most_step_ns: Some(MAX_SHORT_STEP_NS), ..it });
+    of_short.into_iter().chain(row(&long)).collect()
 }
 
-fn row_of_halls(all: &[&Observation]) -> Option<Width> {
-    let schemes = BTreeSet::from_iter(all.iter().map(|it| it.scheme.as_str()));
-    Some(Width {
-        schemes: Vec::from_iter(schemes).join(" "),
-        least_hosts: all.iter().map(|it| it.hosts).min()?,
-        least_busy_ns: all.iter().map(|it| it.evidence.busy_ns).reduce(f64::min)?.floor(),
-        most_duty: rounded_up(all.iter().map(|it| it.evidence.duty).reduce(f64::max)?),
-        ..row(all, IN_HALLS, quantile)?
-    })
-}
-
-/// Returns the row with the best score among those of each weight of the spread. `reach` gives the error that only a certain
-/// share of some sorted errors exceed.
-fn row(all: &[&Observation], confidence: f64, reach: fn(&[f64], f64) -> f64) -> Option<Width> {
+/// Returns the row with the best score among those of each weight of the spread.
+fn row(all: &[&Observation]) -> Option<Width> {
     let errors = all.iter().flat_map(|it| it.errors().map(|error| (it.evidence, error.abs())));
     let errors = Vec::from_iter(errors.filter(|it| it.1.is_finite()));
     let mean = errors.iter().map(|it| it.1).sum::<f64>() / errors.len() as f64;
-    let (first, share_beyond) = (all.first()?, 1.0 - confidence);
+    let (first, share_beyond) = (all.first()?, 1.0 - CONFIDENCE);
     let rows = WEIGHTS_OF_SPREAD.into_iter().map(|weight_of_spread| {
         let mut row = Width {
             engine: first.basis,
             metric: first.key.metric,
-            schemes: String::new(),
-            least_hosts: 0,
-            least_busy_ns: 0.0,
-            most_duty: f64::INFINITY,
             most_step_ns: None,
             figures: all.len(),
-            confidence,
+            confidence: CONFIDENCE,
             usual: rounded_up(mean.max(f64::MIN_POSITIVE)),
             weight_of_spread,
             reach: 0.0,
         };
         let mut scaled = Vec::from_iter(errors.iter().map(|&(it, error)| error / row.scale(it)));
         scaled.sort_by(f64::total_cmp);
-        row.reach = rounded_up(reach(&scaled, share_beyond));
+        row.reach = rounded_up(extended_quantile(&scaled, share_beyond));
         // The interval score of Gneiting and Raftery: the width, and a penalty for each miss.
         let score = |&(evidence, error): &(Evidence, f64)| {
             let width = row.reach * row.scale(evidence);
@@ -302,10 +256,10 @@ mod tests {
                     network_share: 1.0,
                     spread: 0.0,
                     is_tested: true,
-                    busy_ns: 1e6,
-                    duty: 0.0,
                 },
-                has_gap: false,
+                gap: None,
+                estimate: Estimate { figure: Figure(1.0), interval: [Figure(1.0); 2] },
+                breach: None,
                 packets: vec![if scenario.is_multiple_of(2) { error } else { -error }.exp()],
             }
         };
@@ -317,15 +271,9 @@ mod tests {
         let table = table(&observed(1000, 0.05), &[]);
         let rows = csv::Reader::from_reader(table.as_bytes()).into_deserialize();
         let rows = rows.map(Result::unwrap).filter(|it: &Width| it.metric == Metric::ReadP99);
-        let [halls, any]: [Width; 2] = Vec::from_iter(rows).try_into().unwrap();
-        assert_eq!(
-            (halls.schemes.as_str(), halls.least_hosts, any.is_for_any_run()),
-            ("hpcc", 128, true)
-        );
-        for row in [halls, any] {
-            let exact = -0.05 * (1.0 - row.confidence).ln();
-            assert!((row.reach * row.usual / exact - 1.0).abs() < 0.1, "{row:?}");
-        }
+        let [row]: [Width; 1] = Vec::from_iter(rows).try_into().unwrap();
+        let exact = -0.05 * (1.0 - row.confidence).ln();
+        assert!((row.reach * row.usual / exact - 1.0).abs() < 0.1, "{row:?}");
     }
 
     #[test]

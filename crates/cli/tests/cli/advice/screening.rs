@@ -99,12 +99,12 @@ fn a_search_with_the_fluid_engine_confirms_its_answer_with_packets() {
 }
 
 /// Searches for a bus bandwidth over this `limit`, and returns how many runs were sampled. The answer's interval begins just
-/// above 4 GB/s.
+/// above 9.7 GB/s.
 fn sampled_runs_of_search(limit: &str) -> usize {
     let test_dir = TestDir::with_scenario(&SCATTERED.replace("8GB/s", limit));
-    // Tiny packets make long runs of few messages.
-    let flags = "--set packet.payload=64B --set training.bytes=16MiB --set nic.ack_every=64 \
-                 --coverage 5% --fresh-seeds 3";
+    // Small packets make long runs of few messages.
+    let flags =
+        "--set packet.payload=1KiB --set training.bytes=256MiB --coverage 5% --fresh-seeds 3";
     let (advice, ended) = advise(&test_dir, flags);
     assert_eq!(advice["outcome"], "meets", "{}", ended.stdout);
     assert_eq!(advice["best"]["result"]["requirements"][0]["basis"], "sampled");
@@ -117,12 +117,12 @@ fn sampled_runs_of_search(limit: &str) -> usize {
 #[test]
 fn a_sampled_search_of_long_runs_gives_packets_only_to_its_scenario_and_its_answer() {
     // The answer has the search's seed, three fresh ones and more load. It uses no link that can be cut.
-    assert_eq!(sampled_runs_of_search("3GB/s"), 1 + 5);
+    assert_eq!(sampled_runs_of_search("7.5GB/s"), 1 + 5);
 }
 
 #[test]
-fn a_sampled_search_whose_answer_only_just_passes_takes_at_most_twice_the_packet_runs() {
-    assert!(sampled_runs_of_search("4GB/s") <= 2 * (1 + 5));
+fn a_sampled_search_whose_answer_only_just_passes_takes_no_more_packet_runs() {
+    assert_eq!(sampled_runs_of_search("9.7GB/s"), 1 + 5);
 }
 
 #[test]

@@ -99,6 +99,11 @@ impl Corpus {
         self.entries.iter().filter_map(line).collect()
     }
 
+    /// Iterates over each hall under each of its schemes.
+    pub(super) fn halls(&self) -> impl Iterator<Item = &Drawn> {
+        self.entries.iter().map(|it| &it.drawn)
+    }
+
     /// Makes the [missing](Self::missing) packet runs.
     pub fn complete(&self, work: &Work<'_>) -> Result<(), Error> {
         let jobs = Vec::from_iter(self.entries.iter().flat_map(Entry::exact_jobs));

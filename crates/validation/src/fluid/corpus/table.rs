@@ -139,6 +139,7 @@ fn row_of(cells: &Cells) -> Result<(RunName, Row), String> {
         has_solo: parse(cells, "solo")?,
         sources: Default::default(),
         estimation: None,
+        breach: None,
     };
     let name = RunName {
         hall: parse(cells, "hall")?,
