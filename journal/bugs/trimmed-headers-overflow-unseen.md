@@ -6,6 +6,6 @@ The gaps took trimming to keep a queue at its threshold. But headers have a queu
 
 Overflow now has a gap wherever such senders are trimmed. **The mark is unsure and not right,** unless a window has the drops or the run goes on with packets.
 
-Senders with a window or credit can overflow that queue too, which is [still open](../../known-issues/estimates/sampled-run-passes-overflow-that-trimmed-headers-cause/README.md).
+Senders with a window or credit can overflow that queue too, which [was mended later](sampled-run-passes-overflow-that-trimmed-headers-cause.md).
 
 The test is `trimmed_headers_can_overflow_a_switch`.
