@@ -274,10 +274,8 @@ impl Simulation<'_> {
                 gaps::find(&Evidence { survey: Some(survey), samples: all, ..evidence });
             Ok::<_, Error>(((combine(&fluid, &samples, &solos)?, left_open), recheck))
         };
-        let (keys, all) = (
-            Vec::from_iter(requirements.iter().map(Requirement::key)),
-            budget.asked * survey.transmissions(),
-        );
+        let keys = Vec::from_iter(requirements.iter().map(Requirement::key));
+        let all = budget.asked * survey.transmissions();
         let left = (all - spent).max(all * MIN_LATE_SHARE);
         let mut outcome = round(choose(candidates::of(&fluid, &keys), left), Some([pass, first]))?;
         let unsure = unsure_keys(requirements, &outcome.0.0.sources);

@@ -31,16 +31,28 @@ pub(super) fn find(fabric: &Fabric, usage: &Usage, seams: &[Seam], gaps: &mut Ga
         "switches can trim at times that had no packets",
         &[Effect::Trims],
     );
-    let is_held_back = fabric.needs.depends_on_prompt_acks() || fabric.needs.granting.is_some();
     gaps.add_if(
-        !is_held_back && at_any_switch(&|it| it.has_trimmed) && !spans_have_trimmed,
+        !limits_senders(fabric) && at_any_switch(&|it| it.has_trimmed) && !spans_have_trimmed,
         "senders keep a queue full that trims, and their phases decide whose packets get through",
         ANY_SPEED,
     );
     let first_of_losses = gaps.0.len();
+    find_losses(fabric, usage, gaps);
+    find_at_slow_receivers(fabric, usage, spans_have_paused, gaps);
+    if seams.iter().any(|it| it.overflow > 0) {
+        gaps.0[first_of_losses..]
+            .iter_mut()
+            .for_each(|gap| gap.effects.retain(|&it| it != Effect::Overflow));
+    }
+}
+
+fn find_losses(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
+    let settings = &fabric.settings;
+    let at_any_switch = |test: &dyn Fn(&SwitchUsage) -> bool| usage.switches.iter().any(test);
+    let pauses = at_any_switch(&|it| may_pause(it, fabric));
     gaps.add_if(
         at_any_switch(&|it| {
-            it.has_trimmed && (!is_held_back || may_drop_headers(it, fabric, usage))
+            it.has_trimmed && (!limits_senders(fabric) || may_drop_headers(it, fabric, usage))
         }),
         "the queue of trimmed headers can fill, and single packets decide what is lost there",
         ANY_OVERFLOW,
@@ -92,12 +104,11 @@ pub(super) fn find(fabric: &Fabric, usage: &Usage, seams: &[Seam], gaps: &mut Ga
         "lossless data can leave no room for a CNP",
         &[Effect::Overflow],
     );
-    find_at_slow_receivers(fabric, usage, spans_have_paused, gaps);
-    if seams.iter().any(|it| it.overflow > 0) {
-        gaps.0[first_of_losses..]
-            .iter_mut()
-            .for_each(|gap| gap.effects.retain(|&it| it != Effect::Overflow));
-    }
+}
+
+/// Returns whether a window or credit limits what each sender has under way.
+fn limits_senders(fabric: &Fabric) -> bool {
+    fabric.needs.depends_on_prompt_acks() || fabric.needs.granting.is_some()
 }
 
 fn find_at_slow_receivers(
