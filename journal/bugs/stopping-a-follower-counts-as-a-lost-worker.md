@@ -12,6 +12,8 @@ A stopping worker killed every process that had no checkpoints of its own, and t
 
 A follower keeps the connection by which it joined, and asks on it for the run to be handed on. It serves until the leader has stored a checkpoint. If its worker can wait no longer, that tells the servers before it ends the process, so the attempt is still `released`.
 
+The leader's thread for this at first lasted as long as its process, which stays for further short runs. It now ends with its followers.
+
 We did not go through the servers, which would take a write to etcd, or through the engine's barriers, which would put the cluster's business into the engine.
 
 ## Test
