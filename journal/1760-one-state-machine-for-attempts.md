@@ -29,7 +29,10 @@ slow starts and stops, uneven workers, four owners, common runs, and stops, kill
 - A stop takes 2 s more than a run's own start and checkpoint.
 - In the main job, a move gains speed, and no worker leads two large runs for over 60 s while another leads none.
 
-The old worker cannot be run in it, since that did I/O. So it was written after the fixes, and reproduces the bugs only when a fix is taken out again.
+The old worker cannot be run in it, since that did I/O. So the simulation was written after the fixes, and did not first reproduce the bugs, as the plan was.
+In place of that, [a patch](patches/1760-fixes-taken-out.patch) takes nine fixes out again, one at a time, and it catches each: those of full coverage, followers, both kills, common runs, memory, slots, runs that go on with packets, and helpers' cores.
+
+In its model of the main job, with a colleague's runs and three faults, the twelve runs have 21 to 30 attempts on ten seeds. Each move gains at least 1.22 times, and the workers are uneven for at most 25 s at a time.
 
 ### What it found in the new design
 
@@ -47,6 +50,10 @@ All 17 scripts that had been run passed before the simulation first ran. It then
 
 Three failures were the model's own: a claim that gave up where a server tries again, a leader that was left out of its own gang, and the order of two reports within a step.
 Two more were runs that the drawn faults rightly failed, by six lost workers or two kills before a checkpoint. The test of every kind of run now spares a run that is near those limits.
+
+## On the real system
+
+All 18 scripts of the outside check pass. Its parts `cluster`, `team` and `moves` kept all 44 promises under 108 faults, on the new seed 176001. We ran those ourselves, on a machine with a load of 70 to 140.
 
 ## Tests that were changed
 
