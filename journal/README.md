@@ -257,6 +257,9 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1502 [The widths of spans, fitted again](1502-the-widths-of-spans-again.md)
 - 1510 [Unequal paths in halls](1510-unequal-paths-in-halls.md)
 - 1595 [All-to-alls behind rings](1595-all-to-alls-behind-rings.md)
+- 1730 [The fluid model checks physics](1730-checks-of-physics.md)
+- 1731 [An interval that may miss one time in twenty decides nothing](1731-no-narrow-widths.md)
+- 1732 [What was never validated is unsure](1732-what-was-never-validated.md)
 
 ## Metrics, verdicts, causes and pages
 
@@ -313,6 +316,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - 541 [Cuts for every load](541-cuts-for-every-load.md)
 - 810 [The cut that costs sixteen timeouts](810-the-cut-that-costs-sixteen-timeouts.md), superseded by [911](911-a-nak-for-each-overtaken-packet.md)
 - 1572 [The Kestrel study with newer hardware](1572-the-kestrel-study-with-newer-hardware.md)
+- 1850 [Surviving any one cut](1850-surviving-any-cut.md)
 
 ## Imports, exports and calibration
 
@@ -329,6 +333,9 @@ One file for each design decision: the problem, the options with their numbers, 
 - 620 [Leads on the import and the export](620-leads-on-import-and-export.md)
 - 650 [What a log determines](650-what-a-log-determines.md)
 - 780 [Leads on files, exports and tiers](780-leads-on-files-and-exports.md)
+- 1870 [Whose each imported value is](1870-whose-each-imported-value-is.md)
+- 1871 [The names of ports in an export](1871-names-of-ports-in-an-export.md)
+- 1872 [Calibrating the test that was run](1872-calibrating-the-test-that-was-run.md)
 
 ## Python, the library and plug-ins
 
@@ -399,6 +406,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1703 [Three rules for upgrades](1703-three-rules-for-upgrades.md)
 - 1704 [A deletion that no disk can order](1704-a-deletion-that-no-disk-can-order.md)
 - 1705 [Suspected losses, on real servers](1705-suspected-losses-on-real-servers.md)
+- 1760 [One state machine for attempts](1760-one-state-machine-for-attempts.md)
 
 ## The live fabric
 

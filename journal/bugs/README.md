@@ -107,6 +107,9 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [The tuner counted one step for a broadcast between servers](tuner-counts-one-step-for-a-broadcast.md)
 - [`until` called a run with every message acknowledged incomplete](until-calls-a-run-with-every-message-acknowledged-incomplete.md)
 - [The watchdog made the deadlock that failed the scheme](watchdog-makes-the-deadlock-that-fails-the-scheme.md)
+- [A switch with fewer cables than slices was exported with part of its shared headroom](export-gives-a-switch-part-of-its-shared-headroom.md)
+- [A live host hung up on its healthy switch when every cable was long](live-host-hangs-up-on-a-long-cable.md)
+- [A server that lacks a cable was exported with its later NICs shifted](server-without-one-cable-is-exported-with-its-nics-shifted.md)
 
 ## The packet engine, commands and run folders
 
@@ -327,6 +330,33 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [An estimate surely passed a peak queue under `doca-rtt`](peaks-under-rtt-probes.md)
 - [A ring starved an all-to-all on the QPs that they share](ring-starves-an-all-to-all-on-shared-qps.md)
 - [A sampled run surely passed `overflow = "none"`, although trimmed headers overflowed the switch](trimmed-headers-overflow-unseen.md)
+- [A collision that only the fluid model had got a sure mark](a-collision-that-only-the-fluid-model-has-gets-a-sure-mark.md)
+- [A read that a window cut off became the slowest](a-read-that-a-window-cuts-off-becomes-the-slowest.md)
+- [Bytes behind a trimming queue outran later links](bytes-behind-a-trimming-queue-outrun-later-links.md)
+- [Condensing changed a fluid run under the `ideal` schedule](condensing-changes-a-fluid-run-under-the-ideal-schedule.md)
+- [Estimates missed how far reads slow an all-to-all](estimates-miss-how-far-reads-slow-an-all-to-all.md)
+- [Estimates passed a read tail where NSCC starves some servers](estimates-pass-a-read-tail-where-nscc-starves-some-servers.md)
+- [Estimates passed a share of time paused despite their own gaps](estimates-pass-a-share-of-time-paused-despite-their-own-gaps.md)
+- [A failing plug-in crashed a sampled run](failing-plug-in-crashes-a-sampled-run.md)
+- [Adaptive flowlets all took the same port in the fluid model](fluid-adaptive-flowlets-all-take-the-same-port.md)
+- [The fluid model gave a plug-in all packets of a step at one instant](fluid-gives-a-plug-in-all-packets-of-a-step-at-one-instant.md)
+- [The fluid model slows short all-to-alls beside a job under HPCC](fluid-hpcc-slows-short-all-to-alls-beside-a-job.md)
+- [The fluid model sent one of a plug-in's probes in each step](fluid-sends-one-of-a-plug-ins-probes-in-each-step.md)
+- [The fluid model slows reads from a server on the client's leaf](fluid-slows-reads-from-a-server-on-the-same-leaf.md)
+- [The fluid model took bytes from 2²⁶ steps ago for new ones](fluid-step-numbers-wrap-after-335-seconds.md)
+- [Full coverage delivered reads at the hand-over](full-coverage-delivers-reads-at-the-hand-over.md)
+- [Full coverage kept a timeout that only the fluid model had](full-coverage-keeps-a-timeout-that-only-the-fluid-model-has.md)
+- [Full coverage left its first span until last](full-coverage-leaves-its-first-span-until-last.md)
+- [Full coverage said that no sender backed off](full-coverage-says-that-no-sender-backed-off.md)
+- [A large sampled run with packets misjudged its incasts](large-sampled-run-with-packets-misjudges-incasts.md)
+- [Loads that shared a tag borrowed the width of halls](loads-that-share-a-tag-borrow-the-width-of-halls.md)
+- [A plug-in that cut its window got no allowance for luck](plug-in-that-cuts-its-window-gets-no-allowance-for-luck.md)
+- [A sampled median without packets was sure to 1%](sampled-median-without-packets-is-sure-to-one-percent.md)
+- [A sampled run passed an overflow that trimmed headers cause](sampled-run-passes-overflow-that-trimmed-headers-cause.md)
+- [A sampled run showed all done for most of its time](sampled-run-shows-all-done-for-most-of-its-time.md)
+- [Sampled runs without a spare core slowed down tenfold](sampled-runs-without-a-spare-core-slow-down-tenfold.md)
+- [The slowest token got the width of the mean token](slowest-token-gets-the-width-of-the-mean-token.md)
+- [The widths of halls ignored the scheme's parameters](widths-of-halls-ignore-the-schemes-parameters.md)
 
 ## Metrics, verdicts, causes and pages
 
@@ -611,6 +641,18 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [The suggested command lost a path with `engine=` in it](suggested-command-loses-a-path-with-engine-in-it.md)
 - [A sweep of `coverage` wrote two columns of that name](sweep-of-coverage-writes-two-columns-of-one-name.md)
 - [A sweep varied a key that another replaces](sweep-varies-a-key-that-another-replaces.md)
+- [`advise` made a short timeout 1,024 times as long](advise-makes-a-short-timeout-a-thousand-times-longer.md)
+- [`advise` never turned a named switch's ECN back on](advise-never-turns-a-named-switchs-ecn-back-on.md)
+- [An answer of `--survive link` deadlocked under another cut](answer-that-survives-a-link-deadlocks-when-another-is-cut.md)
+- [An answer with fast CNP was never run without it](answer-with-fast-cnp-is-never-tried-as-it-would-be-exported.md)
+- [The early cut for a percentile came at the end of the run](early-cut-for-a-read-percentile-lands-at-the-end-of-the-run.md)
+- [Late ACKs made a certain miss of a requirement that was met](late-acks-make-a-certain-miss-of-a-requirement-that-is-met.md)
+- [A collective's slowdown got no early cut](slowdown-of-a-collective-gets-no-early-cut.md)
+- [A small budget confirmed an answer on too few seeds, in silence](small-budget-confirms-an-answer-on-too-few-seeds-in-silence.md)
+- [`--survive link` added NCCL's timeout where a checkpoint waits for the NIC's](survive-link-adds-nccls-timeout-where-a-checkpoint-waits-for-the-nics.md)
+- [`--survive link` cut only a job's checkpoint](survive-link-cuts-only-the-checkpoint-and-misses-nccls-timeout.md)
+- [`--survive link` never cut the second table of reads](survive-link-never-cuts-the-second-table-of-reads.md)
+- [`tune` tried ECN thresholds beyond the buffer](tune-tries-thresholds-beyond-the-buffer.md)
 
 ## Imports, exports and calibration
 
@@ -717,6 +759,23 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [The import read five of NCCL's numbers as only older versions do](import-cuts-a-retry-count-that-nccl-now-ignores.md)
 - [The import left out NCCL's current names for its limits on channels](import-leaves-out-nccls-current-names-for-channels.md)
 - [A SONiC watchdog with the action `forward` was imported as none](sonic-watchdog-that-forwards-cannot-be-simulated.md)
+- [`calibrate` took a ring on two servers for NICs of half their rate](calibrate-takes-a-ring-on-two-servers-for-slow-nics.md)
+- [`calibrate` took two servers that print one name for one server](calibrate-takes-servers-of-one-name-for-one-server.md)
+- [A switch's file went to another whose name is the same up to its first dot](config-goes-to-a-switch-of-the-same-short-name.md)
+- [A length that was edited in an exported list of cables was ignored](edited-length-of-an-exported-cable-is-ignored.md)
+- [Export and import turned an A100 into a Hopper](export-and-import-turn-an-a100-into-a-hopper.md)
+- [The export replaced names that a scenario gives to ports](export-renames-ports-that-the-scenario-names.md)
+- [The import invented the watchdog's restoration time](import-invents-the-watchdogs-restoration-time.md)
+- [The import neither read nor listed the watchdog's row `GLOBAL`](import-is-silent-on-the-watchdogs-global-row.md)
+- [The import simulated a watchdog from a row that SONiC discards](import-trusts-watchdog-timers-that-sonic-rejects.md)
+- [The import watched RoCE although `pfcwd_sw_enable` lists only another priority](import-watches-a-priority-that-sonic-does-not.md)
+- [Lists of cables and switches were refused once a spreadsheet had saved them](lists-of-cables-saved-by-a-spreadsheet-are-refused.md)
+- [Under one `config_db.json` for all switches, the export configured the wrong ports](ports-keep-their-aliases-under-one-shared-config.md)
+- [Ports without ECN were exported with thresholds of a terabyte](ports-without-ecn-are-exported-with-a-threshold-of-a-terabyte.md)
+- [A server with the ports `nic1` to `nic8` got nine GPUs](servers-with-ports-nic1-to-nic8-get-nine-gpus.md)
+- [A SimAI topology of A100s got the tuner of a Hopper](simai-topology-of-a100s-gets-hoppers-tuner.md)
+- [A switch got the table of headroom of another model](switch-gets-the-headroom-table-of-another-model.md)
+- [A switch whose model has no preset got another switch's chip](switch-without-a-preset-gets-another-switchs-chip.md)
 
 ## Python, the library and plug-ins
 
@@ -1030,6 +1089,27 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A sweep that waited through an upgrade ran twice, with two answers](sweep-that-waits-through-an-upgrade-runs-twice-with-two-answers.md)
 - [`sweeps attach` gave an earlier estimate a sure and wrong pass](sweeps-attach-gives-an-earlier-estimate-a-sure-and-wrong-pass.md)
 - [Replacing servers with empty ones during an upgrade lost results](upgrade-by-replacing-servers-one-at-a-time-loses-results.md)
+- [A displaced run lost its worker to windows](displaced-run-loses-its-worker-to-windows.md)
+- [A fetch gave up the rest if a run was deleted meanwhile](fetch-gives-up-the-rest-if-a-run-is-deleted-meanwhile.md)
+- [Another release under the Python package's workers failed queued runs](installing-another-release-under-pythons-workers-fails-queued-runs.md)
+- [An interactive run had a large run killed without a checkpoint](interactive-run-evicts-a-large-run-without-a-checkpoint.md)
+- [An interactive run waited if two owners' sweeps overlapped](interactive-run-waits-if-two-owners-sweeps-overlap.md)
+- [A run bounced between equal workers that only helped](large-run-bounces-between-idle-workers.md)
+- [Large runs starved behind a sweep of small ones](large-runs-starve-behind-a-sweep-of-small-ones.md)
+- [A long run at full coverage failed at its commit](long-run-at-full-coverage-fails-at-its-commit.md)
+- [One kill failed a run that held half of its worker's memory](one-kill-fails-a-run-that-holds-half-its-workers-memory.md)
+- [One kill left a worker's cores idle for ten minutes](one-kill-leaves-a-workers-cores-idle-for-ten-minutes.md)
+- [One machine with a full disk used up a run's tries](one-machine-with-a-full-disk-uses-up-a-runs-tries.md)
+- [A run that had gone on with packets kept its worker](run-that-goes-on-with-packets-keeps-its-worker.md)
+- [A run with automatic seeds could not be repeated on a cluster](run-with-automatic-seeds-cannot-be-repeated-on-a-cluster.md)
+- [Runs at full coverage that took turns never got on](runs-at-full-coverage-that-take-turns-never-get-on.md)
+- [A Slurm task that waited for the servers was not requeued](slurm-task-that-waits-for-the-servers-is-not-requeued-at-its-time-limit.md)
+- [A preempted Slurm worker took no checkpoint](slurm-worker-that-is-preempted-takes-no-checkpoint.md)
+- [Smaller faults of the queue](smaller-faults-of-the-queue.md)
+- [Split runs filled every slot, and starved other owners](split-runs-fill-every-slot-and-starve-other-owners.md)
+- [A stopped sampled run began its windows, and waited for them](stopped-sampled-run-begins-windows-and-waits-for-them.md)
+- [Stopping a follower counted as a lost worker](stopping-a-follower-counts-as-a-lost-worker.md)
+- [A worker that knew only a full server held its runs](worker-that-knows-only-a-full-server-holds-its-runs.md)
 
 ## The live fabric
 
@@ -1165,6 +1245,10 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [One slow disk at a NIC or a leaf made messages fail](slow-disk-of-a-nic-or-leaf-fails-messages.md)
 - [An upgrade left a journal's last copy at a former backup](upgrade-strands-a-journal-on-a-third-machine.md)
 - [After an upgrade, `live up` refused the options that had made the fabric](upgraded-fabric-cannot-take-a-corrected-law.md)
+- [`buffer` ignored a watchdog that acted on a fresh seed](buffer-ignores-a-watchdog-that-acts-on-a-fresh-seed.md)
+- [A capture of a live record blamed the build](capture-of-a-live-record-blames-the-build.md)
+- [A host that was said to be gone, and was only cut off, stayed so for good](host-that-was-only-cut-off-stays-gone.md)
+- [Reads refused one list of hosts for both servers and clients](reads-refuse-one-list-for-servers-and-clients.md)
 
 ## Tests, builds, reviews and documents
 
