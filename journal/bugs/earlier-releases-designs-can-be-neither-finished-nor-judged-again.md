@@ -18,4 +18,4 @@ That command moves the other build's runs aside and does them again, [as a resum
 
 ## Cost
 
-The runs are moved before their inputs are compared with the command's. So a command that is then refused has moved them, and says where.
+The finished runs are simulated again.

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use fabric_measure::comparable_groups_led_by;
 use fabric_records::{Run, Summary, read_plain, run_dir};
 use fabric_scenario::{Loader, Request};
-use fabric_study::{BUILD, PlanFile, PreparedRun};
+use fabric_study::{BUILD, JobFactory, PlanFile, PreparedRun};
 
 use crate::{Error, Result};
 
@@ -73,6 +73,27 @@ pub(super) fn carry_over(dir: &Path, found: &[Run], even_if_finished: bool) -> R
         notes.extend((!notes.contains(&note)).then_some(note));
     }
     Ok(notes)
+}
+
+/// Refuses the runs that another build has left in `dir`, among those `found`, unless `scenario` has their inputs.
+pub(super) fn ensure_same_inputs(
+    dir: &Path,
+    found: &[Run],
+    scenario: &fabric_scenario::Scenario,
+) -> Result<()> {
+    let factory = JobFactory::default();
+    for run in found.iter().filter(|run| comparison_of(run) == Some(dir)) {
+        let Summary { scheme, seed, build, .. } = &run.summary;
+        let key = |scenario: &fabric_scenario::Scenario| factory.job(scenario, scheme, *seed).key();
+        if build.as_deref() != Some(BUILD)
+            && scenario.labels().contains(scheme)
+            && key(&as_this_build_would(run)?) != key(scenario)
+        {
+            let problem = "was begun with other inputs, or with defaults that have changed; give another --out";
+            return Err(Error::InvalidInput(format!("{} {problem}", run.dir.display())));
+        }
+    }
+    Ok(())
 }
 
 /// Those of the `runs` in `out` that another build made, and that would share a verdict with an unfinished one.

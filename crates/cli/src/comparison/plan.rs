@@ -1,7 +1,7 @@
 //! The runs of a comparison, checked before any is started.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -13,7 +13,7 @@ use fabric_study::{
 };
 use fabric_verdict::AutoSeeds;
 
-use super::carry_over::{carry_over, is_set_aside};
+use super::carry_over::{carry_over, ensure_same_inputs, is_set_aside};
 use super::find_runs;
 use super::outdated::Withdrawn;
 use super::search::{ensure_not_of_sweep, runs_in};
@@ -151,17 +151,24 @@ impl ComparisonPlan {
         })
     }
 
-    /// Moves another build's runs in `dir` aside, as [`Self::resume`] does, even if they are all finished. A command that
-    /// is resumed there then does them again. Returns the warnings.
+    /// Moves another build's runs aside in the folder of each of the `designs`, as [`Self::resume`] does, even if they are
+    /// all finished. A command that is resumed there then does them again. Returns the warnings. If any of those runs had
+    /// other inputs than its design, it moves none.
     #[doc(hidden)]
-    pub fn carry_over(dir: &Path) -> Result<Vec<String>> {
-        let found =
-            if dir.exists() { Run::find(dir).map_err(Error::invalid_input)? } else { Vec::new() };
-        found
-            .iter()
-            .try_for_each(|run| RunWriter::ensure_idle(&run.dir))
-            .map_err(Error::invalid_input)?;
-        carry_over(dir, &found, true)
+    pub fn carry_over(designs: &[(PathBuf, &Scenario)]) -> Result<Vec<String>> {
+        let mut checked = Vec::new();
+        for (dir, scenario) in designs.iter().filter(|it| it.0.exists()) {
+            let found = Run::find(dir).map_err(Error::invalid_input)?;
+            found
+                .iter()
+                .try_for_each(|run| RunWriter::ensure_idle(&run.dir))
+                .map_err(Error::invalid_input)?;
+            ensure_same_inputs(dir, &found, &scenario.loaded)?;
+            ensure_room_for_report(dir)?;
+            checked.push((dir, found));
+        }
+        let notes = checked.iter().map(|(dir, found)| carry_over(dir, found, true));
+        Ok(notes.collect::<Result<Vec<_>>>()?.concat())
     }
 
     /// What will make the runs slow, and what is odd on only some of their seeds. [`Scenario::warnings`] has those about the scenario itself.

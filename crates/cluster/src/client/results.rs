@@ -58,7 +58,7 @@ impl Client {
         record.warning().inspect(|warning| tracing::warn!("warning: {warning}"));
         let result = record.result.ok_or(Kind::Invalid.because("the run has no result"))?;
         let is_there = dir.symlink_metadata().is_ok();
-        let lacks_tables = |it: Run| result.is_metrics_only && it.verify().is_err();
+        let lacks_tables = |it: Run| result.is_metrics_only && !has_a_table(&it.dir);
         if is_there && !open_if_same(dir, &result.measured.summary).is_some_and(lacks_tables) {
             let (dir, bundle) = (dir.to_owned(), result.bundle);
             let run = run_blocking(move || fetched_before(&dir, result.measured.summary)).await?;
@@ -81,6 +81,9 @@ impl Client {
         let stop = StopOnDrop::default();
         let should_stop = stop.0.clone();
         run_blocking(move || {
+            if is_there {
+                check_same_files(&folder, &dir)?;
+            }
             let (mut run, mut unmade) = (Run::with_summary(&folder, summary)?, None);
             if result.is_metrics_only {
                 let remade = staging.path().join("remade");
@@ -123,17 +126,7 @@ impl Client {
         };
         let dir = dir.to_owned();
         run_blocking(move || {
-            for entry in fs::read_dir(&folder).at(&folder)? {
-                let name = entry.at(&folder)?.file_name();
-                let [saved, own] = [&folder, &dir].map(|it| Hash::of_file(&it.join(&name)).ok());
-                if name != bundle::SUMMARY && saved != own {
-                    let exists = fabric_records::Error::Exists(dir.clone());
-                    return Err(Kind::Invalid.because(format!(
-                        "{exists}; its {} is not as it was saved",
-                        name.display()
-                    )));
-                }
-            }
+            check_same_files(&folder, &dir)?;
             let path = dir.join(Reruns::FILE);
             if has_reruns && (!path.exists() || Reruns::are_in(&path)) {
                 let (own, saved) =
@@ -342,6 +335,30 @@ fn fetched_before(dir: &Path, summary: Summary) -> Result<Run> {
     Ok(run)
 }
 
+fn is_table(name: &std::ffi::OsStr) -> bool {
+    Path::new(name).extension().is_some_and(|it| it == "parquet")
+}
+
+/// A folder that cannot be listed may have one.
+fn has_a_table(dir: &Path) -> bool {
+    fs::read_dir(dir)
+        .map_or(true, |mut all| all.any(|it| it.map_or(true, |it| is_table(&it.file_name()))))
+}
+
+/// Fails unless `dir` has every file of the `stored` folder, its summary aside.
+fn check_same_files(stored: &Path, dir: &Path) -> Result<()> {
+    for entry in fs::read_dir(stored).at(stored)? {
+        let name = entry.at(stored)?.file_name();
+        let [saved, own] = [stored, dir].map(|it| Hash::of_file(&it.join(&name)).ok());
+        if name != bundle::SUMMARY && saved != own {
+            let exists = fabric_records::Error::Exists(dir.to_owned());
+            return Err(Kind::Invalid
+                .because(format!("{exists}; its {} is not as it was saved", name.display())));
+        }
+    }
+    Ok(())
+}
+
 /// Simulates the stored `run` again in the folder `remade`, for a fetch to `dir`.
 fn make_tables(
     run: &Run,
@@ -374,7 +391,7 @@ fn make_tables(
 fn complete(dir: &Path, remade: &Run) -> Result<()> {
     for entry in fs::read_dir(&remade.dir).at(&remade.dir)? {
         let name = entry.at(&remade.dir)?.file_name();
-        if Path::new(&name).extension().is_some_and(|it| it == "parquet") {
+        if is_table(&name) {
             fabric_durable::rename(&remade.dir.join(&name), &dir.join(&name)).at(dir)?;
         }
     }

@@ -35,13 +35,9 @@ pub fn run(args: &Args, cluster: Option<&Path>) -> Outcome {
     let options = super::options(args, cluster)?;
     let options = options.on_progress(display.callback()).cancellation(interrupts.token());
     let options = if args.seeds.is_some() { options } else { on_most_seeds(options, &scenarios) };
+    prepare_folders(&out, &scenarios, args)?;
     let mut plans = Vec::new();
     for (name, scenario) in &scenarios {
-        outputs.check_no_link(Path::new(name))?;
-        // No other command makes the verdict on designs, and one verdict never mixes builds.
-        if args.recovery.resume {
-            output.warn(&ComparisonPlan::carry_over(&out.join(name))?);
-        }
         let plan =
             plans.push_mut(ComparisonPlan::new(scenario, &options.clone().out(out.join(name)))?);
         warnings.extend_from_slice(plan.warnings());
@@ -116,6 +112,19 @@ fn on_most_seeds(options: Options, designs: &[(String, Scenario)]) -> Options {
         Some(counts) => options.seeds(counts.into_iter().max().unwrap_or(1)),
         None => options.auto_seeds(),
     }
+}
+
+/// Refuses a link in place of a design's folder. A command that is resumed then takes over another build's runs, since no
+/// other makes the verdict on designs, and one verdict never mixes builds.
+fn prepare_folders(out: &Path, designs: &[(String, Scenario)], args: &Args) -> Result<(), Failure> {
+    let outputs = reports::in_folder(out);
+    designs.iter().try_for_each(|(name, _)| outputs.check_no_link(Path::new(name)))?;
+    if args.recovery.resume {
+        outputs.check(reports::OF_DESIGNS)?;
+        let folders = Vec::from_iter(designs.iter().map(|(name, it)| (out.join(name), it)));
+        args.output().warn(&ComparisonPlan::carry_over(&folders)?);
+    }
+    Ok(())
 }
 
 /// The verdict and the list of designs that a folder had before this command.

@@ -63,3 +63,15 @@ fn save_names_the_results_behind_links_and_those_without_tables() {
         .complains("results/absent is not")
         .complains("results/figures/runs");
 }
+
+#[test]
+fn a_repeated_fetch_of_a_result_without_tables_keeps_a_table_that_was_changed() {
+    let cluster = Cluster::with_workers(1);
+    cluster.call("sweep scenario.toml --scheme hpcc --seeds 1 --metrics-only --out o").exits(0);
+    let fetch = format!("runs fetch {} --out back", cluster.runs()[0].key);
+    (0..2).for_each(|_| _ = cluster.call(&fetch).exits(0));
+    let table = "back/hpcc/seed-1/messages.parquet";
+    cluster.test_dir.write(table, "the user's");
+    cluster.call(&fetch).exits(2).complains("already exists");
+    assert_eq!(fs::read(cluster.test_dir.path(table)).unwrap(), b"the user's");
+}

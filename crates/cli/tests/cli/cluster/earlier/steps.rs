@@ -149,6 +149,10 @@ fn designs_that_another_build_compared_are_judged_again_by_their_command() {
         summary["build"] = "0123456789abcdef".into();
         run.doctor("summary.json", summary.to_string());
     }
+    let before = test_dir.contents();
+    let changed = format!("{designs} --resume --set switch.buffer=8MB");
+    test_dir.call(&changed).exits(2).complains("other inputs");
+    assert!(test_dir.contents() == before);
     test_dir.call(&format!("{designs} --resume")).exits(0).complains("build-01234567");
     assert!(names.len() == 2 && test_dir.path("o/designs.json").exists());
     for name in &names {
