@@ -238,7 +238,7 @@ impl Counters {
             if counter.name.contains('#') {
                 values.for_each(|(priority, value)| visit(index, Some(priority), value));
             } else {
-                visit(index, None, values.map(|(_, value)| value).sum());
+                visit(index, None, values.map(|(_, value)| value).fold(0, u64::saturating_add));
             }
         }
     }

@@ -49,25 +49,28 @@ pub struct ColumnCursor {
     /// `None` if the table lacks this column, which [`value_if_absent`] then fills.
     reader: Option<ColumnReader>,
     is_unsigned: bool,
+    /// Any greater number shows that the table is damaged.
+    largest: u64,
 }
 
 impl ColumnCursor {
-    pub fn open(group: &dyn RowGroupReader, name: &'static str) -> Result<Self> {
+    pub fn open(group: &dyn RowGroupReader, table: &str, name: &'static str) -> Result<Self> {
+        let largest = crate::plausible::largest_in(table, name);
         let schema = group.metadata().schema_descr();
         let index = match position(schema, name) {
             Some(index) => index,
             None if value_if_absent(name).is_some() => {
-                return Ok(Self { name, reader: None, is_unsigned: true });
+                return Ok(Self { name, reader: None, is_unsigned: true, largest });
             }
             None => return Err(damaged(name)),
         };
         let is_unsigned = schema.column(index).sort_order() == SortOrder::UNSIGNED;
-        Ok(Self { name, reader: Some(group.get_column_reader(index)?), is_unsigned })
+        Ok(Self { name, reader: Some(group.get_column_reader(index)?), is_unsigned, largest })
     }
 
     /// The cells of the next `rows` rows.
     pub fn take<C: Cell>(&mut self, rows: usize) -> Result<Vec<C>> {
-        let (is_unsigned, largest) = (self.is_unsigned, crate::plausible::largest(self.name));
+        let (is_unsigned, largest) = (self.is_unsigned, self.largest);
         let Some(reader) = &mut self.reader else {
             let cell = value_if_absent(self.name).and_then(C::load);
             return Ok(vec![cell.ok_or_else(|| damaged(self.name))?; rows]);

@@ -12,6 +12,8 @@ use crate::error::{Error, WithPath};
 
 pub(crate) const SUMMARY: &str = "summary.json";
 pub(crate) const SCENARIO: &str = "scenario.toml";
+/// The most that a file of a run may hold, unless it is a table.
+pub(crate) const MAX_BYTES: u64 = 1 << 30;
 
 /// The folder for one scheme and seed: `out/<scheme>/seed-<seed>`.
 pub fn run_dir(out: &Path, scheme: &str, seed: u64) -> PathBuf {
@@ -58,7 +60,6 @@ pub fn open_plain(path: &Path) -> io::Result<File> {
 
 /// Reads a file of a run, unless it is a link, a pipe or a device, or is larger than any input may be.
 pub fn read_plain(path: &Path) -> io::Result<Vec<u8>> {
-    const MAX_BYTES: u64 = 1 << 30;
     let file = open_plain(path)?;
     let length = file.metadata()?.len();
     if length > MAX_BYTES {

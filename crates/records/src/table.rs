@@ -172,7 +172,7 @@ macro_rules! tables {
                         &[$(|rows, column| write_column(column, rows, |row| &row.$column)),+];
 
                     fn read_group(group: &dyn RowGroupReader) -> ParquetResult<Vec<Self>> {
-                        $(let mut $column = ColumnCursor::open(group, stringify!($column))?;)+
+                        $(let mut $column = ColumnCursor::open(group, Self::TABLE, stringify!($column))?;)+
                         let count = usize::try_from(group.metadata().num_rows())?;
                         // A damaged file may claim any number of rows.
                         let mut rows = Vec::with_capacity(count.min(ROWS_PER_GROUP));

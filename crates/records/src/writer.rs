@@ -10,7 +10,7 @@ use fabric_durable::{AtomicFile, STAGING_PREFIX, sync_together};
 
 use crate::error::{Error, WithPath};
 use crate::folder::{
-    SCENARIO, SUMMARY, ensure_plain_folder, is_plain_name, is_table_file, table_path,
+    MAX_BYTES, SCENARIO, SUMMARY, ensure_plain_folder, is_plain_name, is_table_file, table_path,
 };
 use crate::format::FORMAT;
 use crate::hashes::{FileHashes, hash_of_file, summary_json};
@@ -65,6 +65,9 @@ impl RunWriter {
         let inputs = files.iter().map(hashed).collect();
         let json = summary_json(&interrupted(summary), Some(FORMAT), Some(&inputs));
         files.push((SUMMARY, &json));
+        if let Some((name, _)) = files.iter().find(|(_, bytes)| bytes.len() as u64 > MAX_BYTES) {
+            return Err("it would hold more than 1 GiB, which no command reads").writing(&dir.join(name));
+        }
         let mut written = vec![staged.path().to_owned()];
         for (name, bytes) in files {
             fs::write(written.push_mut(staged.path().join(name)), bytes).writing(dir)?;

@@ -251,6 +251,25 @@ fn a_figure_that_no_run_can_have_is_refused_but_any_id_or_seed_is_taken() {
 }
 
 #[test]
+fn totals_are_read_up_to_the_most_that_their_type_holds() {
+    let out = tempdir().unwrap();
+    let (dir, mut summary) = (out.path().join("run"), finished(1));
+    summary.link_transmissions = u64::MAX;
+    summary.messages.delivered_bytes = u64::MAX;
+    summary.pause.total_ns = u64::MAX;
+    let row = fabric_records::IncastRow { from_ns: 0, until_ns: 1, host: 0, src: 1, bytes: u64::MAX };
+    let writer = start(&dir);
+    writer.push(row.clone()).unwrap();
+    writer.push(MessageRow { bytes: u64::MAX, ..message(1) }).unwrap();
+    writer.finish(&summary).unwrap();
+
+    let run = Run::open(&dir).unwrap();
+    assert_eq!(run.summary, summary);
+    assert_eq!(all::<fabric_records::IncastRow>(&run), [row]);
+    assert!(csv(&run, "messages").unwrap_err().contains("bytes"));
+}
+
+#[test]
 fn a_page_that_claims_no_values_is_an_error_and_not_a_panic() {
     let out = tempdir().unwrap();
     let dir = out.path().join("run");

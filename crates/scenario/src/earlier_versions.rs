@@ -236,6 +236,12 @@ pub(crate) fn is_stored(file: &TomlNode) -> bool {
     ALWAYS_WRITTEN.iter().all(|key| file.get(key).is_some())
 }
 
+/// Whether `text` has the lines of a scenario that [`is_stored`]. It is for a text that is too long to parse on trial.
+pub(crate) fn looks_stored(text: &str) -> bool {
+    let keys = ALWAYS_WRITTEN.iter().filter_map(|path| path.split_once('.'));
+    keys.map(|(_, key)| format!("\n{key} = ")).all(|line| text.contains(&line))
+}
+
 /// Whether an earlier version resolved this scenario `file`.
 fn resolved(file: &TomlNode) -> bool {
     is_stored(file) && !ADDED_SINCE.iter().all(|key| file.get(key).is_some())

@@ -122,6 +122,7 @@ impl<'a> PreparedRun<'a> {
             let needs = "the packet engine, and no more slices than `records.max_slice_rows`";
             return Err(Error::Refused(format!("`stop_at_miss` needs {needs}")));
         }
+        check_payload(&experiment)?;
         let census = Census::of(&experiment);
         Ok(Self {
             scenario,
@@ -403,6 +404,26 @@ impl MeasuredRun {
         self.summary.digest.is_some()
             || self.summary.reason.as_deref() == Some(Summary::INVARIANT_VIOLATED)
     }
+}
+
+/// Refuses a run that may deliver more bytes than its totals can hold.
+fn check_payload(experiment: &Experiment) -> Result<(), Error> {
+    // This leaves room for headers, and for what is sent again.
+    const MAX_PAYLOAD: f64 = (1u64 << 63) as f64;
+    let (topology, until) = (&experiment.fabric.topology, experiment.fabric.settings.until);
+    let by_then = |until| {
+        let inside = topology.scale_up().map_or(0.0, |it| it.rate.bytes_in(until));
+        topology.hosts().map(|host| topology.nic_rate(host).bytes_in(until) + inside).sum()
+    };
+    let payload = experiment.expected_payload().min(until.map_or(f64::INFINITY, by_then));
+    if payload > MAX_PAYLOAD {
+        return Err(Error::Refused(format!(
+            "this run would send {:.1} EB, and the most is {:.1} EB; use fewer iterations, reads or bytes, or set `until`",
+            payload / 1e18,
+            MAX_PAYLOAD / 1e18
+        )));
+    }
+    Ok(())
 }
 
 fn key_in_name(stored: &Path) -> Option<&str> {

@@ -203,6 +203,6 @@ impl Variant {
 
     /// A figure of the summary, summed over those runs.
     pub fn total(&self, figure: impl Fn(&Summary) -> u64) -> u64 {
-        self.measured().map(|(summary, _)| figure(summary)).sum()
+        self.measured().map(|(summary, _)| figure(summary)).fold(0, u64::saturating_add)
     }
 }

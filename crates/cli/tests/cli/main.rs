@@ -48,6 +48,7 @@ mod kestrel_study;
 mod known_issues;
 mod labels;
 mod layers;
+mod large_folders;
 mod library;
 mod link_order;
 #[cfg(target_os = "linux")]

@@ -59,7 +59,8 @@ impl IncastRates {
         let mut arrived = vec![BTreeMap::<u32, u64>::new(); boundaries.len()];
         records.incast.for_each(|row| {
             let interval = boundaries.partition_point(|&boundary| boundary <= row.from_ns) - 1;
-            *arrived[interval].entry(row.src).or_default() += row.bytes;
+            let bytes = arrived[interval].entry(row.src).or_default();
+            *bytes = bytes.saturating_add(row.bytes);
         })?;
         let shown =
             Vec::from_iter(busy.keys().copied().step_by(busy.len().div_ceil(SENDERS_SHOWN).max(1)));
