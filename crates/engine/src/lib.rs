@@ -106,7 +106,9 @@ pub use control::observer::Observer;
 pub use control::{RunControl, RunOutput};
 pub use error::Error;
 pub use machines::{Mesh, PeerConnection, serve_as_follower};
-pub use memory::{MemoryNeeds, Reservation, WindowMemory, is_memory_short};
+pub use memory::{
+    MemoryBounds, MemoryNeeds, Reservation, WindowMemory, is_any_run_in_memory, is_memory_short,
+};
 pub use other_model::{ModelRun, NetworkModel};
 pub use partitioning::{lookahead_between_processes, useful_threads};
 pub use placement::Placement;

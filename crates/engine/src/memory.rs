@@ -1,24 +1,36 @@
 //! How much memory a run needs.
 //!
 //! The costs here were fitted to the peaks of whole commands. Journals 293 and 1341 have their errors.
+//! An estimate only decides which runs begin, and when. What really happens is watched against the [`MemoryBounds`].
 
+mod limit;
 mod reservations;
 
 use std::collections::BTreeSet;
 
 use fabric_model::settings::Engine;
 use fabric_model::topology::Tier;
-use fabric_model::{Census, Experiment};
+use fabric_model::units::Time;
+use fabric_model::workload::LoadKind;
+use fabric_model::{Census, Experiment, Fabric};
 
 use crate::Placement;
 use crate::recorder::{planned_operations, thins_operations};
-pub use reservations::{Reservation, WindowMemory, is_memory_short};
+pub use limit::{MemoryBounds, is_memory_short};
+pub use reservations::{Reservation, WindowMemory, is_any_run_in_memory};
 
 const BASE_BYTES: f64 = 100e6;
 /// What the topology, the totals and the report take for any port.
 const BYTES_PER_PORT: f64 = 0.9e3;
 /// What a port adds to that if packets reach its node.
 const BYTES_PER_BUILT_PORT: f64 = 4e3;
+/// What any port takes in the fluid model, and in a window, which hands over and measures the whole fabric.
+const BYTES_PER_FLUID_PORT: f64 = 0.9e3;
+const BYTES_PER_PORT_OF_WINDOW: f64 = 1.5e3;
+/// What a message takes while it waits in its NIC.
+const BYTES_PER_WAITING_MESSAGE: f64 = 350.0;
+/// What the report takes for a read, while it judges that as an incast.
+const BYTES_PER_READ: f64 = 500.0;
 /// What a QP takes with packets, with the recorder's share and a checkpoint. The report takes as much later.
 const BYTES_PER_QUEUE_PAIR: f64 = 1.5e3;
 /// The same in the fluid model, with its route for clear-to-sends, and for a QP that sleeps there.
@@ -28,7 +40,9 @@ const BYTES_PER_SLEEPING_QUEUE_PAIR: f64 = 0.6e3;
 const SHARE_FOR_REPLAY: f64 = 0.9;
 /// What the restart points of a sampled run take.
 const BYTES_OF_POINTS_PER_QUEUE_PAIR: f64 = 10e3;
-const MAX_BYTES_OF_POINTS: f64 = 1e9;
+const MAX_BYTES_OF_SAVED_STATES: u64 = 1 << 30;
+/// Saved states and the report's tables only save time, so each kind takes at most one part in so many of the limit.
+const LIMIT_DIVISOR: u64 = 4;
 /// What a rank of a collective takes with its packets in flight, and in the fluid engine.
 const BYTES_PER_RANK: f64 = 60e3;
 const BYTES_PER_FLUID_RANK: f64 = 20e3;
@@ -55,6 +69,8 @@ pub struct MemoryNeeds {
     window_bytes: f64,
     /// Those of the `bytes` that are the state of the packet engine's nodes.
     node_bytes: f64,
+    /// Those of the `bytes` that only save time, so that no run is refused for them.
+    optional_bytes: f64,
     has_windows: bool,
 }
 
@@ -72,7 +88,12 @@ impl MemoryNeeds {
         let slices: f64 = collectives().map(|load| load.messages() as f64).sum();
         let is_condensed = experiment.is_condensed() || engine != Engine::Packet;
         let transfers = (slices / SLICES_PER_TRANSFER).min(MAX_ROWS_IN_MEMORY / 4.0);
-        let rows = census.messages - if is_condensed { slices - transfers } else { 0.0 };
+        let all_rows = census.messages - if is_condensed { slices - transfers } else { 0.0 };
+        // A run that is stopped only counts most of the messages that it has not sent.
+        let sent = fabric.settings.until.map(|_| Census::until_stopped(experiment).messages);
+        let share_sent = sent.map_or(1.0, |it| (it / census.messages.max(1.0)).min(1.0));
+        let (reads, waiting) = reads_and_waiting_messages(fabric);
+        let rows = all_rows * share_sent;
 
         let ports: usize = fabric.topology.nodes().map(|it| fabric.topology.ports(it).len()).sum();
         let (all_ports, queue_pairs) =
@@ -86,24 +107,36 @@ impl MemoryNeeds {
         };
         let tables = rows.clamp(0.0, MAX_ROWS_IN_MEMORY) * BYTES_PER_ROW
             + operation_rows * BYTES_PER_OPERATION;
+        let tables = tables.min((limit::limit() / LIMIT_DIVISOR) as f64);
+        let of_load = reads * BYTES_PER_READ + waiting * BYTES_PER_WAITING_MESSAGE;
         let nodes = built_ports * BYTES_PER_BUILT_PORT + ranks * BYTES_PER_RANK;
         let fluid = (census.data_queue_pairs - census.idle_queue_pairs)
             * BYTES_PER_FLUID_QUEUE_PAIR
             + census.idle_queue_pairs * BYTES_PER_SLEEPING_QUEUE_PAIR
-            + ranks * BYTES_PER_FLUID_RANK;
+            + ranks * BYTES_PER_FLUID_RANK
+            + ports as f64 * BYTES_PER_FLUID_PORT;
         // A window drops its fluid model before it builds nodes, and opens only the QPs that are busy.
         // A span of a run with full coverage opens them all.
         let of_span = if fabric.settings.has_all_packets() { queue_pairs } else { 0.0 };
-        let window_bytes = (nodes + of_span).max(fluid * SHARE_FOR_REPLAY);
-        let points = (census.queue_pairs * BYTES_OF_POINTS_PER_QUEUE_PAIR).min(MAX_BYTES_OF_POINTS);
+        let window_bytes = (nodes + of_span + ports as f64 * BYTES_PER_PORT_OF_WINDOW)
+            .max(fluid * SHARE_FOR_REPLAY);
+        let points = (census.queue_pairs * BYTES_OF_POINTS_PER_QUEUE_PAIR)
+            .min(Self::for_saved_states() as f64);
         let own = match engine {
             Engine::Packet => nodes + queue_pairs,
             Engine::Fluid => fluid,
             Engine::Sampled => fluid + points + window_bytes,
         };
         let node_bytes = if engine == Engine::Packet { own } else { 0.0 };
-        let bytes = BASE_BYTES + all_ports + tables + paths + own;
-        Self { bytes, window_bytes, node_bytes, has_windows: engine == Engine::Sampled }
+        let bytes = BASE_BYTES + all_ports + tables + paths + of_load + own;
+        let has_windows = engine == Engine::Sampled;
+        let optional_bytes = tables + if has_windows { points } else { 0.0 };
+        Self { bytes, window_bytes, node_bytes, optional_bytes, has_windows }
+    }
+
+    /// Returns the most bytes that a sampled run may take for saved states of its fluid model.
+    pub fn for_saved_states() -> u64 {
+        MAX_BYTES_OF_SAVED_STATES.min(limit::limit() / LIMIT_DIVISOR)
     }
 
     /// Leaves out the nodes that `placement` puts on other machines.
@@ -124,6 +157,25 @@ impl MemoryNeeds {
         let windows = 1 + (Self::available() as f64 / self.window_bytes).min(1e6) as usize;
         std::thread::available_parallelism().map_or(1, usize::from).div_ceil(windows)
     }
+}
+
+/// Returns how many reads begin before the run is stopped, and how many of their messages must wait in NICs at once, because
+/// the clients could not have received them yet.
+fn reads_and_waiting_messages(fabric: &Fabric) -> (f64, f64) {
+    let (mut begun, mut most_waiting) = (0.0, 0f64);
+    let inside = fabric.topology.scale_up().map(|it| it.rate).unwrap_or_default();
+    for load in &fabric.loads {
+        let LoadKind::Reads(plan) = &load.kind else { continue };
+        let Some(first) = plan.reads.first() else { continue };
+        let rate = fabric.topology.nic_rate(first.client) + inside;
+        let (mut waiting, mut since): (f64, Time) = (0.0, first.at);
+        for read in plan.reads.iter().take_while(|it| it.at < fabric.settings.stop_time()) {
+            let received = rate.bytes_in(read.at - since) * plan.clients as f64;
+            waiting = (waiting - received / plan.bytes.as_f64()).max(0.0) + f64::from(plan.fan_in);
+            (begun, since, most_waiting) = (begun + 1.0, read.at, most_waiting.max(waiting));
+        }
+    }
+    (begun, most_waiting)
 }
 
 /// Estimates how many ports the nodes have that packets reach.

@@ -79,7 +79,9 @@ pub struct Incast {
 }
 
 /// Whether an incast's senders backed off in time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, BorshSerialize, BorshDeserialize,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum BackoffTiming {
     /// It did not fill its queue, and caused no pause, drop or trim.
@@ -102,13 +104,16 @@ pub enum BackoffTiming {
 impl Incast {
     /// The earliest of its queue filling, its first pause, its first drop and its first trim.
     pub fn deadline_after_ns(&self) -> Option<u64> {
-        let events = [
+        self.events_after_ns().into_iter().flatten().min()
+    }
+
+    pub(crate) fn events_after_ns(&self) -> [Option<u64>; 4] {
+        [
             self.queue_full_after_ns,
             self.first_pause_after_ns,
             self.first_drop_after_ns,
             self.first_trim_after_ns,
-        ];
-        events.into_iter().flatten().min()
+        ]
     }
 
     /// The answer for this incast.

@@ -265,9 +265,10 @@ fn note_drops_and_trims(
         }
     })?;
     for positions in by_receiver.values() {
-        for (index, &position) in positions.iter().enumerate() {
-            incasts[position].first_drop_after_ns = drops.after_ns(incasts, &positions[index..]);
-            incasts[position].first_trim_after_ns = trims.after_ns(incasts, &positions[index..]);
+        let [of_drops, of_trims] = [&drops, &trims].map(|it| it.after_ns(incasts, positions));
+        for ((&position, drop_ns), trim_ns) in positions.iter().zip(of_drops).zip(of_trims) {
+            incasts[position].first_drop_after_ns = drop_ns;
+            incasts[position].first_trim_after_ns = trim_ns;
         }
     }
     let unlisted = run_index.summary.condensed.as_ref().map(|it| it.unlisted_drops);
@@ -284,7 +285,7 @@ fn note_drops_and_trims(
 /// For each incast, network and priority, the first drop or trim before the next incast to its receiver
 /// starts.
 #[derive(Default)]
-struct FirstLosses(FxHashMap<(usize, (u16, u8)), u64>);
+struct FirstLosses(FxHashMap<usize, FxHashMap<(u16, u8), u64>>);
 
 impl FirstLosses {
     /// Notes a packet for the host whose incasts are at these `positions`. Its `class` is its network
@@ -292,24 +293,22 @@ impl FirstLosses {
     fn note(&mut self, incasts: &[Incast], positions: &[usize], class: (u16, u8), at_ns: u64) {
         let started = positions.partition_point(|&it| incasts[it].start_ns <= at_ns);
         if let Some(&latest) = positions[..started].last() {
-            let first_ns = self.0.entry((latest, class)).or_insert(at_ns);
+            let first_ns = self.0.entry(latest).or_default().entry(class).or_insert(at_ns);
             *first_ns = at_ns.min(*first_ns);
         }
     }
 
-    /// The first loss during the incast at the first of these `positions`, counted from its start.
-    /// The other positions are those of the later incasts to the same host.
-    fn after_ns(&self, incasts: &[Incast], positions: &[usize]) -> Option<u64> {
-        let incast = &incasts[*positions.first()?];
-        let mut overlapping =
-            positions.iter().take_while(|&&it| incast.offset_of(incasts[it].start_ns).is_some());
-        let first_ns = |&position: &usize| {
-            incast
-                .networks
-                .iter()
-                .filter_map(|&it| self.0.get(&(position, (it, incast.priority))))
-                .min()
-        };
-        incast.offset_of(*overlapping.find_map(first_ns)?)
+    /// The first loss during each of the incasts to one host, counted from its start. They are at these `positions`.
+    fn after_ns(&self, incasts: &[Incast], positions: &[usize]) -> Vec<Option<u64>> {
+        // Going backwards, this has the first loss of each class since the present incast started.
+        let mut next_ns = FxHashMap::<(u16, u8), u64>::default();
+        let mut all = Vec::from_iter(positions.iter().rev().map(|position| {
+            next_ns.extend(self.0.get(position).into_iter().flatten());
+            let incast = &incasts[*position];
+            let own = incast.networks.iter().filter_map(|&it| next_ns.get(&(it, incast.priority)));
+            incast.offset_of(*own.min()?)
+        }));
+        all.reverse();
+        all
     }
 }

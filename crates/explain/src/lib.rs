@@ -19,6 +19,7 @@ mod incast;
 mod incast_pauses;
 mod incast_search;
 mod incast_share;
+mod incast_totals;
 mod inquiry;
 mod keys;
 mod loss_count;
@@ -60,6 +61,7 @@ pub use diagnosis::{Bound, Cause, Diagnoses, Diagnosis};
 pub use episode::{ContributingTraffic, Episode, PauseTrigger, Victim, VictimMessage};
 pub use fault_effects::{ClearToSendWait, FaultEffects};
 pub use incast::{BackoffTiming, Incast};
+pub use incast_totals::{IncastTotal, MAX_INCASTS_LISTED};
 pub use inquiry::Inquiry;
 pub use loss_count::LossCount;
 pub use message_trace::{Hop, LateAck, MessageTrace};
@@ -84,8 +86,10 @@ pub struct Explanation {
     pub paused_ns: u64,
     /// How much of that is in no episode, because no queue could be found behind it.
     pub untraced_ns: u64,
-    /// Every incast, in order of its start.
+    /// Every incast, in order of its start, unless the list has been [shortened](Self::shorten_incasts).
     pub incasts: Vec<Incast>,
+    /// The total of all the incasts that have each answer.
+    pub incast_totals: BTreeMap<BackoffTiming, IncastTotal>,
     /// How much of the time paused began at an incast's queues while it was under way.
     pub incast_paused_ns: u64,
     /// Why the scheme did little or nothing, if it did.
@@ -249,6 +253,7 @@ impl Explanation {
             episode_count: worst.len() as u64,
             paused_ns: summary.pause.total_ns,
             untraced_ns: summary.pause.total_ns.saturating_sub(traced_ns),
+            incast_totals: IncastTotal::by_answer(&incasts),
             incasts,
             incast_paused_ns,
             inaction: InactivityReason::of(&message_summary, records, fabric),

@@ -113,13 +113,19 @@ impl Traffic {
         if summary.lacks_rows_of(OperationRow::TABLE) {
             return Ok(all);
         }
+        // Adding samples sorts them all, so each collective gets its own at once.
+        let mut gathered = BTreeMap::<_, (f64, Vec<Nanos>)>::new();
         for one in of_jobs::JobCollective::all(records)? {
             let (name, algorithm) = (one.operation.to_string(), one.tag.to_string());
-            let sizes =
-                all.collectives.entry(Series { name, algorithm, ranks: one.ranks }).or_default();
-            let collective = sizes.entry(one.bytes).or_default();
-            collective.bus_factor = one.operation.bus_factor(one.ranks as usize);
-            collective.add(one.bytes, [one.time()].into_iter());
+            let series = Series { name, algorithm, ranks: one.ranks };
+            let (bus_factor, times) = gathered.entry((series, one.bytes)).or_default();
+            *bus_factor = one.operation.bus_factor(one.ranks as usize);
+            times.push(one.time());
+        }
+        for ((series, bytes), (bus_factor, times)) in gathered {
+            let collective = all.collectives.entry(series).or_default().entry(bytes).or_default();
+            collective.bus_factor = bus_factor;
+            collective.add(bytes, times.into_iter());
         }
         Ok(all)
     }

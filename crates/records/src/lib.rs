@@ -59,7 +59,7 @@ pub use loaded::Table;
 pub use lock::FolderLock;
 pub use long::{LongTable, TableCursor};
 pub use losses::{CappedTable, Coverage};
-pub use memory::MEMORY_LIMIT;
+pub use memory::{SystemMemory, memory_for_tables, state_memory_limit};
 pub use names::{NodeName, NodeNames, PortName};
 pub use pause_order::PausesByQueue;
 pub use progress_file::ProgressFile;

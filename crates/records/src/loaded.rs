@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 
-use crate::{Error, MEMORY_LIMIT, NodeRow, Records, Row, Run, parallel};
+use crate::{Error, NodeRow, Records, Row, Run, memory_for_tables, parallel};
 
 /// A long table may take this much memory for each node of the fabric, and at least so much.
 const HELD_BYTES_PER_NODE: usize = 32 << 10;
@@ -25,7 +25,7 @@ impl Records {
     pub fn read(run: &Run) -> Result<Self, Error> {
         let nodes = run.rows::<NodeRow>()?.row_count();
         let wanted = HELD_BYTES_PER_NODE.saturating_mul(nodes).max(MIN_HELD_BYTES);
-        Self::read_within(run, wanted.min((*MEMORY_LIMIT / MEMORY_DIVISOR) as usize))
+        Self::read_within(run, wanted.min((memory_for_tables() / MEMORY_DIVISOR) as usize))
     }
 
     /// Reads the tables side by side. A long one stays on disk if it is over `max_bytes`.

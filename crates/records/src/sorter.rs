@@ -55,7 +55,12 @@ impl<const N: usize> ExternalSorter<N> {
         Self { held: Vec::new(), max_held, batches: Vec::new() }
     }
 
-    /// The same, ready for so many items. A list that had to grow would touch twice the memory.
+    /// An empty sorter for a command that streams a run's tables, and has only a few sorters at a time.
+    pub fn for_export() -> Self {
+        Self::within((crate::memory_for_tables() / 16).min(256 << 20) as usize)
+    }
+
+    /// An empty sorter like this, ready for so many items. A list that had to grow would touch twice the memory.
     pub fn with_room_for(mut self, count: usize) -> Self {
         self.held.reserve_exact(count.min(self.max_held));
         self

@@ -66,7 +66,8 @@ impl RunWriter {
         let json = summary_json(&interrupted(summary), Some(FORMAT), Some(&inputs));
         files.push((SUMMARY, &json));
         if let Some((name, _)) = files.iter().find(|(_, bytes)| bytes.len() as u64 > MAX_BYTES) {
-            return Err("it would hold more than 1 GiB, which no command reads").writing(&dir.join(name));
+            return Err("it would hold more than 1 GiB, which no command reads")
+                .writing(&dir.join(name));
         }
         let mut written = vec![staged.path().to_owned()];
         for (name, bytes) in files {

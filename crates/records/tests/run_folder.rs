@@ -257,7 +257,8 @@ fn totals_are_read_up_to_the_most_that_their_type_holds() {
     summary.link_transmissions = u64::MAX;
     summary.messages.delivered_bytes = u64::MAX;
     summary.pause.total_ns = u64::MAX;
-    let row = fabric_records::IncastRow { from_ns: 0, until_ns: 1, host: 0, src: 1, bytes: u64::MAX };
+    let row =
+        fabric_records::IncastRow { from_ns: 0, until_ns: 1, host: 0, src: 1, bytes: u64::MAX };
     let writer = start(&dir);
     writer.push(row.clone()).unwrap();
     writer.push(MessageRow { bytes: u64::MAX, ..message(1) }).unwrap();

@@ -15,7 +15,9 @@ use serde::{Deserialize, Serialize};
 const RUN_TIME_PER_POINT_TIME: u32 = 12;
 
 /// The most memory that the points of one run take, unless a single one is larger.
-const MAX_BYTES: usize = 1 << 30;
+fn max_bytes() -> usize {
+    fabric_engine::MemoryNeeds::for_saved_states() as usize
+}
 
 /// The same in a checkpoint. Fewer points only make the replays of a resumed run longer.
 const MAX_SAVED_BYTES: usize = 96 << 20;
@@ -58,7 +60,7 @@ impl RestartPoints {
 
     fn add(&mut self, at: Time, state: Arc<[u8]>) {
         self.points.push(Point { at, work_before: std::mem::take(&mut self.work_since), state });
-        self.thin_to(MAX_BYTES);
+        self.thin_to(max_bytes());
     }
 
     /// Returns those of the points that a checkpoint keeps.
@@ -107,7 +109,7 @@ impl RestartPoints {
     /// Returns whether another point might make it drop one.
     pub fn is_nearly_full(&self) -> bool {
         let sizes = || self.points.iter().map(|it| it.state.len());
-        sizes().sum::<usize>() + 2 * sizes().max().unwrap_or(0) > MAX_BYTES
+        sizes().sum::<usize>() + 2 * sizes().max().unwrap_or(0) > max_bytes()
     }
 }
 

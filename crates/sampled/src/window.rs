@@ -26,6 +26,10 @@ use crate::span::Span;
 /// `journal/220-the-hand-over.md`.
 const WARM_UP_ROUND_TRIPS: u64 = 12;
 
+/// A window that may hold the whole run keeps the records that only such a window needs, up to so many. Most are of messages
+/// inside scale-up domains, which no budget limits.
+const MAX_RECORDS_FOR_WHOLE_RUN: usize = 1 << 19;
+
 /// The packets' side of a window.
 pub(crate) struct PacketWindow<'a> {
     pub experiment: &'a Experiment,
@@ -96,6 +100,9 @@ impl PacketWindow<'_> {
         let mut meter = None;
         let measured = after_warm_up(Span { from: start.now, until: self.until }, fabric);
         let mut records = Vec::new();
+        // A window that begins with the run may turn out to hold all of it. While it keeps every record for that case,
+        // this counts those that it would otherwise drop.
+        let mut spare_records = (measured.from == Time::ZERO).then_some(0);
         let control = RunControl { on_progress: &|_| {}, should_stop };
         let on_event = |event| match event {
             WindowEvent::WarmedUp(state) => {
@@ -106,12 +113,17 @@ impl PacketWindow<'_> {
                 if let Some(meter) = &mut meter {
                     meter.add(&batch);
                 }
-                // A window that begins with the run may turn out to hold all of it.
-                match measured.from {
-                    Time::ZERO => records.extend(batch),
-                    from => {
-                        records.extend(batch.into_iter().filter_map(|it| kept(it, from, fabric)))
-                    }
+                let from = measured.from;
+                let Some(spare) = &mut spare_records else {
+                    return records
+                        .extend(batch.into_iter().filter_map(|it| kept(it, from, fabric)));
+                };
+                *spare +=
+                    batch.iter().filter(|&it| kept(it.clone(), from, fabric).is_none()).count();
+                records.extend(batch);
+                if *spare > MAX_RECORDS_FOR_WHOLE_RUN {
+                    records = records.drain(..).filter_map(|it| kept(it, from, fabric)).collect();
+                    spare_records = None;
                 }
             }
         };
@@ -125,7 +137,8 @@ impl PacketWindow<'_> {
             untested_cycles,
             is_whole_run,
         } = end;
-        if measured.from == Time::ZERO && !is_whole_run {
+        let is_whole_run = is_whole_run && spare_records.is_some();
+        if spare_records.is_some() && !is_whole_run {
             records = records.into_iter().filter_map(|it| kept(it, Time::ZERO, fabric)).collect();
         }
         let progress = meter.expect("the window has warmed up").finish(&state);

@@ -1,6 +1,6 @@
 //! A run as the text files that the reference simulator writes, for the scripts that read those.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 
 use fabric_model::Fabric;
@@ -8,10 +8,13 @@ use fabric_model::ecmp::{address, destination_port, source_port};
 use fabric_model::ids::NodeId;
 use fabric_model::topology::{LinkProperties, Paths};
 use fabric_model::units::Bytes;
-use fabric_records::{MessageRow, NodeRow, PauseRow, PortPriorityRow, Run, Tier};
+use fabric_records::{ExternalSorter, MessageRow, NodeRow, PauseRow, PortPriorityRow, Run, Tier};
 use fabric_scenario::Loader;
 
 use crate::Error;
+
+/// Stands for the time at which a message was acknowledged, if it never was.
+const UNFINISHED: u64 = u64::MAX;
 
 /// One of the reference simulator's output files.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -48,45 +51,53 @@ fn refused(error: io::Error) -> Error {
 }
 
 fn write_completions(run: &Run, out: &mut impl Write) -> Result<(), Error> {
-    let mut messages = run.rows::<MessageRow>()?.collect::<Result<Vec<_>, _>>()?;
     let scenario = Loader::load_as_run(&run.dir, &run.scenario())?;
     let fabric = scenario.build(&run.summary.scheme, run.summary.seed)?.fabric;
     let paths = Paths::new(&fabric.topology);
-    let ports = source_ports(&messages);
     let to_port = destination_port(fabric.seed);
+    let foreign = |id| Error::about(&run.dir, format!("message {id} cannot be of this run"));
 
-    messages.sort_by_key(|message| (message.acked_ns, message.id));
-    for message in messages {
+    let mut by_connection = ExternalSorter::for_export();
+    for message in run.rows::<MessageRow>()? {
+        let message = message?;
         let MessageRow { id, src, dst, bytes, connection, start_ns, acked_ns, .. } = message;
-        let (Some(start), Some(acked)) = (start_ns, acked_ns) else { continue };
-        let from_port = ports.get(&(src, dst, connection));
+        let pair = u64::from(src) << u32::BITS | u64::from(dst);
+        let Some((start, acked)) = start_ns.zip(acked_ns) else {
+            // It has no line, but its connection has taken a port.
+            by_connection.extend(connection.map(|it| [pair, it, UNFINISHED, id, 0, 0, 0]));
+            continue;
+        };
         let (src, dst) = (NodeId(src), NodeId(dst));
         let fits = fabric.topology.is_host(src) && fabric.topology.is_host(dst);
-        let (Some(from_port), Some(took), true) =
-            (from_port, acked.checked_sub(start), fits && Bytes(bytes) <= Bytes::MAX_INPUT)
-        else {
-            return Err(Error::about(&run.dir, format!("message {id} cannot be of this run")));
-        };
+        let is_possible = fits && start <= acked && Bytes(bytes) <= Bytes::MAX_INPUT;
+        let connection = connection.filter(|_| is_possible).ok_or_else(|| foreign(id))?;
         // The reference simulator has neither scale-up domains nor messages on several paths.
         let ideal = match message.uses_network() && fabric.settings.max_paths_at_once() <= 1.0 {
             true => ideal_ns(&paths.between(src, dst), Bytes(bytes), &fabric),
             false => message.ideal_ns,
         };
-        let (src, dst) = (address(src), address(dst));
+        by_connection.push([pair, connection, acked, id, bytes, start, ideal]);
+    }
+
+    // The source port counts the connections between two hosts, in the order in which they were opened.
+    let (mut by_end, mut last) = (ExternalSorter::for_export(), None::<[u64; 3]>);
+    for [pair, connection, acked, id, bytes, start, ideal] in by_connection.sort().iter() {
+        let earlier = match last {
+            Some([same, of, earlier]) if same == pair => earlier + u64::from(of != connection),
+            _ => 0,
+        };
+        last = Some([pair, connection, earlier]);
+        if acked != UNFINISHED {
+            by_end.push([acked, id, pair, earlier, bytes, start, ideal]);
+        }
+    }
+    for [acked, _, pair, earlier, bytes, start, ideal] in by_end.sort().iter() {
+        let [src, dst] = [pair >> u32::BITS, pair].map(|it| address(NodeId(it as u32)));
+        let (from_port, took) = (source_port(earlier as u16), acked - start);
         writeln!(out, "{src:08x} {dst:08x} {from_port} {to_port} {bytes} {start} {took} {ideal}")
             .map_err(refused)?;
     }
     Ok(())
-}
-
-/// Counts the connections between each two hosts, in the order in which they were opened.
-fn source_ports(messages: &[MessageRow]) -> BTreeMap<(u32, u32, Option<u64>), u16> {
-    let posted = messages.iter().filter(|message| message.connection.is_some());
-    let connections: BTreeSet<_> = posted.map(|row| (row.src, row.dst, row.connection)).collect();
-    let connections = Vec::from_iter(connections);
-    let by_pair = connections.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1));
-    let numbered = by_pair.flat_map(|pair| pair.iter().enumerate());
-    numbered.map(|(earlier, &connection)| (connection, source_port(earlier as u16))).collect()
 }
 
 /// The reference simulator's ideal completion time: a round trip of one payload, and all frames at
@@ -112,21 +123,21 @@ fn write_pauses(run: &Run, out: &mut impl Write) -> Result<(), Error> {
         let PortPriorityRow { node, port, priority, resumes, .. } = row?;
         resumes_left.insert((node, port, priority), resumes);
     }
-    let mut frames = Vec::new();
-    for pause in run.rows::<PauseRow>()? {
+    // The number of its row keeps a port's frames of one nanosecond in their order.
+    let mut frames = ExternalSorter::for_export();
+    for (row, pause) in (0u64..).zip(run.rows::<PauseRow>()?) {
         let PauseRow { node, port, priority, from_ns, until_ns } = pause?;
-        frames.push((from_ns, node, port, 1));
+        frames.push([from_ns, node.into(), port.into(), 2 * row]);
         // The row of a pause that never ended lasts to the run's end. So does that of one which ended just then.
         let left = resumes_left.entry((node, port, priority)).or_default();
         if until_ns < run.summary.simulated_time_ns || *left > 0 {
-            frames.push((until_ns, node, port, 0));
+            frames.push([until_ns, node.into(), port.into(), 2 * row + 1]);
         }
         *left = left.saturating_sub(1);
     }
-    // Stable, so that a port's frames of one nanosecond keep their order.
-    frames.sort_by_key(|&(at_ns, node, port, _)| (at_ns, node, port));
-    for (at_ns, node, port, is_pause) in frames {
-        let is_switch = u8::from(tiers.get(&node) != Some(&Tier::Host));
+    for [at_ns, node, port, number] in frames.sort().iter() {
+        let is_switch = u8::from(tiers.get(&(node as u32)) != Some(&Tier::Host));
+        let is_pause = 1 - number % 2;
         writeln!(out, "{at_ns} {node} {is_switch} {port} {is_pause}").map_err(refused)?;
     }
     Ok(())

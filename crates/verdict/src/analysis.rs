@@ -79,8 +79,12 @@ impl Analysis {
             || parallel::join(explain, counters),
             || parallel::join(timeline, check),
         );
-        let (explanation, Measures { metrics, sources, traffic, congestion, jobs, .. }, inquiries) =
-            explained?;
+        let (
+            mut explanation,
+            Measures { metrics, sources, traffic, congestion, jobs, .. },
+            inquiries,
+        ) = explained?;
+        explanation.shorten_incasts();
         let timeouts = setup.map_or(Ok(None), |it| Timeouts::of(&it.fabric, &jobs, records))?;
         let (mut last_drop_ns, mut listed) = (None, 0u64);
         _ = records.for_each_drop(|row, _| {

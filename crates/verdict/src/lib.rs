@@ -105,9 +105,11 @@ pub struct Verdict {
     pub notes: Vec<String>,
     /// What it takes for granted about the hardware.
     pub assumptions: Vec<String>,
-    /// Whether senders backed off in time, for each incast of each run. It is empty in a verdict
+    /// Whether senders backed off in time, for the first 1,000 incasts of each run and its worst. It is empty in a verdict
     /// that was made from metrics alone.
     pub incasts: Vec<RunIncast>,
+    /// The sums over all the incasts of each run that have each answer. It is empty when [`Self::incasts`] is.
+    pub incast_totals: Vec<RunIncastTotal>,
     /// Where the time of an iteration goes, for each job of each run. It is empty in a verdict that
     /// was made from metrics alone.
     pub jobs: Vec<RunJob>,
@@ -151,6 +153,20 @@ pub struct RunIncast {
     /// Its figures.
     #[serde(flatten)]
     pub incast: Incast,
+}
+
+/// The incasts of one run that have one answer.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct RunIncastTotal {
+    /// The scheme's label.
+    pub scheme: String,
+    /// The seed.
+    pub seed: u64,
+    /// Whether their senders backed off in time.
+    pub answer: BackoffTiming,
+    /// Their sums.
+    #[serde(flatten)]
+    pub total: fabric_explain::IncastTotal,
 }
 
 /// How one scheme fared.
@@ -301,6 +317,7 @@ impl Verdict {
             notes: Vec::new(),
             assumptions: Vec::new(),
             incasts: Vec::new(),
+            incast_totals: Vec::new(),
             jobs: Vec::new(),
             failures: Vec::new(),
             passing_settings: None,

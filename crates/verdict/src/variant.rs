@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use fabric_check::CheckReport;
-use fabric_explain::{Diagnoses, Explanation, Incast, Inquiry, IterationEnds, Reruns};
+use fabric_explain::{
+    BackoffTiming, Diagnoses, Explanation, Incast, IncastTotal, Inquiry, IterationEnds, Reruns,
+};
 use fabric_measure::timeline::Timeline;
 use fabric_measure::{
     Congestion, CounterTotal, JobIterations, Metric, MetricKey, Metrics, Provenances, Setup,
@@ -70,7 +72,12 @@ pub struct AnalysedRun {
 }
 
 impl AnalysedRun {
-    /// Its incasts, in order of their start.
+    /// The total of its incasts that have each answer.
+    pub fn incast_totals(&self) -> impl Iterator<Item = (BackoffTiming, &IncastTotal)> {
+        self.explanation.iter().flat_map(|it| &it.incast_totals).map(|(&answer, it)| (answer, it))
+    }
+
+    /// Its first incasts and its worst, in order of their start.
     pub fn incasts(&self) -> &[Incast] {
         self.explanation.as_ref().map_or(&[], |explanation| &explanation.incasts)
     }
@@ -191,7 +198,17 @@ impl Variant {
         Some(with_sign(show(Unit::Share, shares.reduce(f64::max)?), self.is_estimated()))
     }
 
-    /// The incasts of all its seeds.
+    /// The sum of a `figure` of the incasts of all its seeds that have this `answer`, or else of them all.
+    pub fn incast_sum(
+        &self,
+        answer: Option<BackoffTiming>,
+        figure: fn(&IncastTotal) -> u64,
+    ) -> u64 {
+        let totals = self.seeds.iter().flat_map(AnalysedRun::incast_totals);
+        totals.filter(|it| answer.is_none_or(|wanted| it.0 == wanted)).map(|it| figure(it.1)).sum()
+    }
+
+    /// The listed incasts of all its seeds.
     pub fn incasts(&self) -> impl Iterator<Item = &Incast> {
         self.seeds.iter().flat_map(AnalysedRun::incasts)
     }

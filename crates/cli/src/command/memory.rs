@@ -23,7 +23,8 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 macro_rules! command_allocator {
     () => {
         #[global_allocator]
-        static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+        static ALLOCATOR: $crate::command::Watched<tikv_jemallocator::Jemalloc> =
+            $crate::command::Watched(tikv_jemallocator::Jemalloc);
 
         // SAFETY: jemalloc declares this symbol weakly, as a pointer to a C string, for programs to define.
         #[allow(unsafe_code, reason = "it must be read before anything is allocated")]
@@ -92,6 +93,11 @@ pub fn keep_huge_pages_whole() {
             control(&format!("{name}.dirty_decay_ms"), Some(KEEPING_MILLIS));
         }
     }
+}
+
+/// Gives the system back all that has been freed.
+pub fn release_freed_now() {
+    (0..ARENAS).for_each(purge);
 }
 
 fn purge(arena: usize) {

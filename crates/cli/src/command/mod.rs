@@ -22,6 +22,7 @@ pub(crate) mod help;
 pub(crate) mod init;
 pub(crate) mod live;
 pub(crate) mod memory;
+pub(crate) mod memory_guard;
 pub(crate) mod messaging;
 pub(crate) mod progress;
 pub(crate) mod reference;
@@ -43,6 +44,7 @@ use args::{Args, Command, NAME};
 use exit::{Exit, Failure};
 use memory::Pages;
 pub use memory::{MALLOC_CONF, release_freed};
+pub use memory_guard::Watched;
 
 /// Each run under way keeps about twenty files open, and the usual soft limit is only 1,024.
 pub fn raise_file_limit() {
@@ -65,6 +67,7 @@ pub fn execute() -> Exit {
     if let Err(failure) = global_pool::start_for(&command) {
         return failure.print();
     }
+    memory_guard::start_for(&command);
     if matches!(command, Command::Run(_)) {
         memory::keep_huge_pages_whole();
     }

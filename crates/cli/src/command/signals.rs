@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use fabric_bench::CancellationToken;
 use signal_hook::consts::{SIGINT, SIGTERM};
-use signal_hook::iterator::Signals;
+use signal_hook::iterator::{Handle, Signals};
 
 use crate::exit::{Exit, Failure, eprint_line};
 
@@ -25,6 +25,14 @@ const GRACE: Duration = Duration::from_secs(4);
 const LIMIT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const NOT_POISONED: &str = "nothing panics while it is locked";
+
+/// Closing this wakes the thread that waits for the first signal.
+static FIRST_SIGNAL: Mutex<Option<Handle>> = Mutex::new(None);
+
+/// Does what a first Ctrl-C would, if [`Interrupts`] are installed.
+pub fn interrupt() {
+    FIRST_SIGNAL.lock().expect(NOT_POISONED).iter().for_each(Handle::close);
+}
 
 /// Turns Ctrl-C into the cancellation of a token.
 #[derive(Default)]
@@ -49,6 +57,7 @@ impl Interrupts {
     pub fn install(&self) -> Result<(), Failure> {
         // Cancelling takes a lock, which a signal handler must not do, so a thread does it.
         let mut signals = Signals::new(SIGNALS).map_err(Failure::incomplete)?;
+        *FIRST_SIGNAL.lock().expect(NOT_POISONED) = Some(signals.handle());
         let (token, is_done) = (self.token.clone(), self.is_done.clone());
         let cancel = move || {
             signals.forever().next();

@@ -47,8 +47,8 @@ mod jobs;
 mod kestrel_study;
 mod known_issues;
 mod labels;
-mod layers;
 mod large_folders;
+mod layers;
 mod library;
 mod link_order;
 #[cfg(target_os = "linux")]

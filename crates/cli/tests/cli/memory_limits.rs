@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::process::Command;
 
-use crate::harness::{INCAST, TestDir, say_skipped};
+use crate::harness::{Ended, INCAST, TestDir, say_skipped};
 
 #[test]
 fn a_run_finishes_or_is_refused_under_a_limit_on_its_address_space() {
@@ -81,4 +81,110 @@ fn the_report_on_millions_of_pauses_fits_where_its_run_did() {
     test_dir.start_under(&limit, "run scenario.toml --threads 1 --out o").wait().exits(0);
     let run = fabric_records::Run::open(&test_dir.path("o/pfc-only/seed-1")).unwrap();
     assert!(run.rows::<fabric_records::PauseRow>().unwrap().count() > 2_000_000);
+}
+
+const CLOS: &str = "topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 2 }";
+
+fn under_limit(test_dir: &TestDir, limit: &str, args: &str) -> Ended {
+    test_dir.start_under(&format!("env FABRIC_BENCH_MEMORY={limit}"), args).wait()
+}
+
+/// One host is offered writes far faster than it can send them, and no estimate counts those that wait.
+const GROWING: &str = "schemes = ['dcqcn']\ntopology = { kind = 'star', hosts = 17 }\nuntil = '12ms'\n\
+    writes = [{ servers = 16, clients = 1, stripes = 16, block = '64kB', bytes = '1024kB', count = 100000, every = '100ns' }]";
+
+#[test]
+fn a_run_that_outgrows_the_stated_limit_is_stopped_and_goes_on_to_the_same_result() {
+    let test_dir = TestDir::with_scenario(GROWING);
+    let args = "run scenario.toml --threads 1 --out o";
+    under_limit(&test_dir, "200MB", args).exits(3).complains("The runs are being stopped");
+    let run = test_dir.run_folder("o", "dcqcn", 1);
+    assert_eq!(run.summary()["reason"], "interrupted");
+    test_dir.call(&format!("{args} --resume")).exits(0);
+    test_dir.call("run scenario.toml --threads 1 --out whole").exits(0);
+    assert_eq!(run.digest(), test_dir.run_folder("whole", "dcqcn", 1).digest());
+}
+
+#[test]
+fn a_command_to_which_the_system_refuses_memory_says_so_and_does_not_abort() {
+    // Drawing these reads takes more than that, before any estimate is made.
+    let reads = "reads = [{ servers = 8, clients = 1, bytes = '4kB', count = 10000000 }]";
+    let test_dir = TestDir::with_scenario(&format!("schemes = ['dcqcn']\n{CLOS}\n{reads}"));
+    let limited =
+        test_dir.start_under("prlimit --as=450000000", "run scenario.toml --threads 1 --out o");
+    limited.wait().exits(3).complains("has run out of memory");
+}
+
+#[test]
+fn a_run_is_not_refused_for_rows_that_it_streams_or_never_writes() {
+    let test_dir = TestDir::with_scenario(&format!(
+        "schemes = ['dcqcn']\n{CLOS}\ntraining = [{{ ranks = 32, bytes = '16kB', algorithm = 'ring', iterations = 600 }}]"
+    ));
+    under_limit(&test_dir, "300MB", "run scenario.toml --threads 2 --out ring").exits(0);
+    let reads =
+        "reads = [{ servers = 31, clients = 1, bytes = '64kB', count = 1000000, every = '1ms' }]";
+    test_dir.write("reads.toml", format!("schemes = ['dcqcn']\nuntil = '2ms'\n{CLOS}\n{reads}"));
+    test_dir.call("describe reads.toml").exits(0).prints("about 100 MB");
+}
+
+#[test]
+fn reads_that_must_all_wait_at_once_are_refused_and_the_same_reads_spaced_out_are_not() {
+    let reads = "reads = [{ servers = 31, clients = 1, bytes = '64kB', count = 1000000 }]";
+    let test_dir =
+        TestDir::with_scenario(&format!("schemes = ['dcqcn']\nuntil = '10us'\n{CLOS}\n{reads}"));
+    let args = "run scenario.toml --threads 1 --out o";
+    under_limit(&test_dir, "2GB", args).exits(2).complains("GB of memory, but only");
+    under_limit(&test_dir, "2GB", &format!("{args} --set reads.0.every=1ms")).exits(0);
+}
+
+#[test]
+fn a_condensed_run_with_a_qp_for_each_message_keeps_no_closed_qp() {
+    let test_dir = TestDir::with_scenario(&format!(
+        "schemes = ['dcqcn']\nprofile = 'hpcc-ns3'\nrecords.max_slice_rows = 100000\n{CLOS}\n\
+         training = [{{ ranks = 16, bytes = '16kB', algorithm = 'ring', iterations = 1200 }}]"
+    ));
+    under_limit(&test_dir, "300MB", "run scenario.toml --threads 2 --out o").exits(0);
+    let summary = test_dir.run_folder("o", "dcqcn", 1).summary();
+    assert_eq!(summary["condensed"]["checked_messages"], summary["messages"]["total"]);
+    test_dir.call("check o").exits(0);
+}
+
+#[test]
+fn a_verdict_lists_a_runs_first_incasts_and_counts_them_all() {
+    let reads = "reads = [{ servers = 8, clients = 8, fan_in = 2, bytes = '4kB', count = 2500, every = '5us' }]";
+    let test_dir = TestDir::with_scenario(&format!("schemes = ['dcqcn']\n{CLOS}\n{reads}"));
+    test_dir.call("run scenario.toml --out o").exits(0).prints("2,500 incasts");
+    test_dir.call("report o").exits(0).prints("of their 5,000 senders");
+    let verdict = &crate::harness::report(&test_dir, "")["verdict"];
+    assert_eq!(verdict["incasts"].as_array().unwrap().len(), 1000);
+    let total = &verdict["incast_totals"][0];
+    assert_eq!([&total["incasts"], &total["senders"]], [2500, 5000]);
+}
+
+#[test]
+fn exports_that_sort_give_the_same_within_a_limit_that_their_rows_exceed() {
+    let load = "background = [{ hosts = 'all', bytes = '4kB', load = 0.3, duration = '15ms' }]\n\
+        reads = [{ servers = 24, clients = 1, bytes = '1MB', count = 20, every = '100us' }]";
+    let test_dir = TestDir::with_scenario(&format!("schemes = ['pfc-only']\n{CLOS}\n{load}"));
+    test_dir.call("run scenario.toml --threads 2 --out o").exits(0);
+    for what in ["hpcc-fct", "hpcc-pfc"] {
+        let args = format!("export o/pfc-only/seed-1 {what}");
+        let (all, within) =
+            (test_dir.call(&args).exits(0), under_limit(&test_dir, "120MB", &args).exits(0));
+        assert!(all.stdout.lines().count() > 100 && all.stdout == within.stdout, "{what}");
+    }
+}
+
+#[test]
+fn a_window_from_the_start_does_not_keep_every_message_inside_a_domain() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['hpcc']\nengine = 'sampled'\ncoverage = '1%'\nmax_exact_work = 0\n\
+         servers = { count = 32, gpus = 8, gpu = 'b200', domain = 32 }\nstorage.hosts = 16\nswitch.preset = 'spectrum-4'\n\
+         topology = { kind = 'rail-optimised', rate = '400Gbps', servers_per_leaf = 2, rails = 1, length = '20m' }\n\
+         requirements.read_p99 = 'under 1.5ms'\n\
+         reads = [{ servers = 'storage', clients = 32, bytes = '4MB', count = 10, within = '60ms' }]\n\
+         [[jobs]]\nranks = 128\niterations = 2\nparallelism.sharding = 'full'\ncompute = { forward = '2333us', optimiser = '1ms' }\n\
+         model = { parameters = 10.4e6, layers = 4, hidden = 2048, sequence = 2048 }",
+    );
+    under_limit(&test_dir, "1500MB", "run scenario.toml --threads 2 --out o").exits(0);
 }

@@ -4,13 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use fabric_model::units::Bytes;
-use fabric_records::MEMORY_LIMIT;
-
 use super::MemoryNeeds;
-
-/// The environment variable that replaces the memory which the system reports.
-const LIMIT_VARIABLE: &str = "FABRIC_BENCH_MEMORY";
+use super::limit::{LIMIT_VARIABLE, checked_limit, limit, resident_bytes};
 
 /// The windows of all runs share their memory, and seldom all need it at once. So a sampled run keeps only this part of
 /// a window's memory from other runs.
@@ -23,9 +18,6 @@ const TIME_TO_GROW: Duration = Duration::from_secs(15);
 
 /// Estimates can be too low, so no further window begins while the process really takes more than this share.
 const MAX_SHARE_FOR_WINDOWS: f64 = 0.92;
-
-/// Memory is short once the process takes this share of its limit.
-const SHARE_WHEN_SHORT: f64 = 0.88;
 
 static LEDGER: Mutex<Ledger> = Mutex::new(Ledger::EMPTY);
 static RELEASED: Condvar = Condvar::new();
@@ -105,16 +97,16 @@ impl MemoryNeeds {
     /// Returns the bytes that this process may use, and that none of its runs has reserved.
     pub fn available() -> u64 {
         let held = Ledger::lock().held;
-        limit().unwrap_or(*MEMORY_LIMIT).saturating_sub(held.in_use().max(held.of_runs))
+        limit().saturating_sub(held.in_use().max(held.of_runs))
     }
 
     fn limit(self) -> Result<u64, String> {
-        let limit = limit()?;
-        if self.bytes as u64 > limit {
+        let (limit, least) = (checked_limit()?, self.bytes - self.optional_bytes);
+        if least as u64 > limit {
             return Err(format!(
                 "this run needs about {:.2} GB of memory, but only {:.2} GB can be had; use a smaller fabric \
                  or load, or a larger machine, or set {LIMIT_VARIABLE} to a larger size to try all the same",
-                self.bytes / 1e9,
+                least / 1e9,
                 limit as f64 / 1e9
             ));
         }
@@ -123,7 +115,7 @@ impl MemoryNeeds {
 
     /// Windows that take more than their runs have reserved end soon, so they keep no run from beginning.
     fn fits(self, held: Held, limit: u64) -> bool {
-        held.of_runs + self.bytes as u64 <= limit
+        held.of_runs == 0 || held.of_runs + self.bytes as u64 <= limit
     }
 
     fn of_run(self) -> Held {
@@ -147,7 +139,7 @@ impl WindowMemory {
     /// Sets the memory of one window aside, if that leaves enough for the runs that have asked earlier. A process always has
     /// room for one window.
     pub fn try_reserve(&mut self) -> Option<Reservation> {
-        self.try_reserve_within(limit().unwrap_or(*MEMORY_LIMIT), resident_bytes)
+        self.try_reserve_within(limit(), resident_bytes)
     }
 
     fn try_reserve_within(
@@ -208,32 +200,9 @@ impl Drop for Reservation {
     }
 }
 
-/// Returns whether this process takes nearly all the memory that it may, or the machine has little left.
-pub fn is_memory_short() -> bool {
-    let share = |bytes: u64, all: u64| bytes as f64 / all as f64;
-    let of_machine = |key| bytes_in("/proc/meminfo", key);
-    let left = of_machine("MemAvailable:").zip(of_machine("MemTotal:"));
-    resident_bytes().is_none_or(|it| share(it, limit().unwrap_or(*MEMORY_LIMIT)) > SHARE_WHEN_SHORT)
-        || left.is_some_and(|(left, all)| 1.0 - share(left, all) > SHARE_WHEN_SHORT)
-}
-
-fn resident_bytes() -> Option<u64> {
-    bytes_in("/proc/self/status", "VmRSS:")
-}
-
-/// Returns the size that follows `key` in one of the kernel's files.
-fn bytes_in(path: &str, key: &str) -> Option<u64> {
-    let text = std::fs::read_to_string(path).ok()?;
-    let value = text.lines().find_map(|line| line.strip_prefix(key))?;
-    Some(value.trim().strip_suffix("kB")?.trim().parse::<u64>().ok()? << 10)
-}
-
-fn limit() -> Result<u64, String> {
-    let Some(text) = std::env::var_os(LIMIT_VARIABLE).filter(|it| !it.is_empty()) else {
-        return Ok(*MEMORY_LIMIT);
-    };
-    let size = text.to_string_lossy().parse::<Bytes>();
-    size.map(|it| it.0).map_err(|error| format!("{LIMIT_VARIABLE}: {error}"))
+/// Returns whether any run of this process has memory set aside, as each has while it simulates.
+pub fn is_any_run_in_memory() -> bool {
+    Ledger::lock().held.of_runs > 0
 }
 
 #[cfg(test)]
@@ -244,8 +213,13 @@ mod tests {
 
     #[test]
     fn runs_that_do_not_fit_together_take_turns_and_windows_share_what_runs_leave() {
-        let needs =
-            MemoryNeeds { bytes: 40.0, window_bytes: 20.0, node_bytes: 0.0, has_windows: true };
+        let needs = MemoryNeeds {
+            bytes: 40.0,
+            window_bytes: 20.0,
+            node_bytes: 0.0,
+            optional_bytes: 0.0,
+            has_windows: true,
+        };
         let runs = [(); 3].map(|()| needs.reserve_within(100));
         let windows = |limit, resident| {
             let mut memory = needs.of_windows();

@@ -3,16 +3,20 @@
 mod proto;
 mod trace;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::io::Write;
 
 use fabric_records::{
-    ESCAPE_PRIORITY, FaultRow, Load, LoadKind, MessageRow, NodeNames, NodeRow, Outcome, PauseRow,
-    PortRow, QueueRow, Row, Run, Tier, WatchdogRow,
+    ESCAPE_PRIORITY, ExternalSorter, FaultRow, LoadKind, MessageRow, NodeNames, NodeRow, Outcome,
+    PauseRow, PortRow, QueueRow, Row, Run, Tier, WatchdogRow,
 };
+use itertools::Itertools;
 
 use crate::{Error, Span};
 use trace::{Label, PathSegment, TraceWriter};
+
+/// Stands for the time of what did not happen.
+const NEVER: u64 = u64::MAX;
 
 /// What to put in a trace.
 #[derive(Debug, Clone)]
@@ -37,12 +41,17 @@ impl Timeline {
         write_watchdog(run, &names, &mut trace)?;
 
         let is_shown = |node| self.nodes.is_empty() || self.nodes.contains(&node);
-        let mut pauses = all::<PauseRow>(run)?;
-        pauses.sort_by_key(|pause| (pause.from_ns, pause.until_ns));
-        for pause in pauses.iter().filter(|pause| is_shown(pause.node)) {
-            let path = names.queue((pause.node, pause.port, pause.priority), "paused");
+        let mut pauses = ExternalSorter::for_export();
+        for (row, pause) in (0u64..).zip(run.rows::<PauseRow>()?) {
+            let PauseRow { node, port, priority, from_ns, until_ns } = pause?;
+            if is_shown(node) {
+                pauses.push([from_ns, until_ns, row, node.into(), port.into(), priority.into()]);
+            }
+        }
+        for [from_ns, until_ns, _, node, port, priority] in pauses.sort().iter() {
+            let path = names.queue((node as u32, port as u16, priority as u8), "paused");
             let label = Label { category: "pause", name: "paused" };
-            trace.slice(&path, pause.from_ns..pause.until_ns, label)?;
+            trace.slice(&path, from_ns..until_ns, label)?;
         }
         for sample in run.rows::<QueueRow>()? {
             let QueueRow { at_ns, node, port, priority, bytes, .. } = sample?;
@@ -77,23 +86,46 @@ fn write_operations(run: &Run, trace: &mut TraceWriter<impl Write>) -> Result<()
     let all = &run.summary.loads;
     let checkpoints = all.iter().filter_map(|load| Some(&load.checkpoints()?.writes));
     let loads = Vec::from_iter(all.iter().chain(checkpoints));
-    let mut times = BTreeMap::new();
+    // The ids of loads do not overlap, except that a job's checkpoints lie among its own.
+    let with_ids =
+        (0..loads.len()).filter(|&at| loads[at].operation_of(loads[at].first_id).is_some());
+    let (mut of_loads, mut of_checkpoints): (Vec<_>, Vec<_>) =
+        with_ids.partition(|&at| at < all.len());
+    for positions in [&mut of_loads, &mut of_checkpoints] {
+        positions.sort_by_key(|&at| loads[at].first_id);
+    }
+    let owner = |positions: &[usize], id: u64| {
+        let &at = positions[..positions.partition_point(|&at| loads[at].first_id <= id)].last()?;
+        Some([at as u64, loads[at].operation_of(id)?])
+    };
+    let mut messages = ExternalSorter::for_export();
     for message in run.rows::<MessageRow>()? {
         let MessageRow { id, tag, start_ns, delivered_ns, outcome, .. } = message?;
-        let is_candidate = |&(at, load): &(usize, &&Load)| at < all.len() || *load.tag == *tag;
-        let mut owners = loads.iter().enumerate().rev().filter(is_candidate);
-        if let Some(operation) = owners.find_map(|(at, load)| Some((at, load.operation_of(id)?))) {
-            let (first, last) = times.entry(operation).or_insert((None, Some(0)));
-            *first = start_ns.into_iter().chain(*first).min();
+        let checkpoint = owner(&of_checkpoints, id).filter(|it| *loads[it[0] as usize].tag == *tag);
+        if let Some([position, number]) = checkpoint.or_else(|| owner(&of_loads, id)) {
             let delivered_ns = delivered_ns.filter(|_| outcome == Outcome::Delivered);
-            *last = last.zip(delivered_ns).map(|(so_far, this): (u64, u64)| so_far.max(this));
+            messages.push([
+                position,
+                number,
+                start_ns.unwrap_or(NEVER),
+                delivered_ns.unwrap_or(NEVER),
+            ]);
         }
     }
-    let begun = times.into_iter().filter_map(|(it, (first, last))| Some((first?, last, it)));
-    let mut operations: Vec<_> = begun.collect();
-    operations.sort_unstable();
-    for (first, last, (position, number)) in operations {
-        let load = loads[position];
+    let mut operations = ExternalSorter::for_export();
+    // An operation's first start comes first among its messages.
+    let joined = |a: [u64; 4], b: [u64; 4]| match a[..2] == b[..2] {
+        true => Ok([a[0], a[1], a[2], a[3].max(b[3])]),
+        false => Err((a, b)),
+    };
+    for [position, number, first, last] in messages.sort().iter().coalesce(joined) {
+        if first != NEVER {
+            // This puts one that never ended before others that start with it.
+            operations.push([first, last.wrapping_add(1), position, number]);
+        }
+    }
+    for [first, after_last, position, number] in operations.sort().iter() {
+        let (load, last) = (loads[position as usize], after_last.checked_sub(1));
         let (category, track) = match &load.kind {
             LoadKind::Collective { name, ranks, bytes, .. } => {
                 let track =

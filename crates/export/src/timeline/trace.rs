@@ -1,6 +1,7 @@
 //! Writes slices, instants and counters on tracks that are named by paths.
 
-use std::collections::HashMap;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, HashMap};
 use std::io::{self, Write};
 
 use prost::Message;
@@ -17,16 +18,36 @@ pub(super) struct TraceWriter<W> {
     span: Span,
     /// By parent, name and row. Perfetto shows rows as one track.
     tracks: HashMap<(Option<u64>, String, usize), u64>,
-    /// For each track of slices, when the last one ends in each of its rows.
-    row_ends: HashMap<u64, Vec<u64>>,
+    /// The rows of each track of slices.
+    rows: HashMap<u64, Rows>,
+}
+
+/// Gives each slice of a track the first row that is free at its start.
+#[derive(Default)]
+struct Rows {
+    /// The rows that are in use, each with the end of its last slice.
+    busy: BinaryHeap<Reverse<(u64, usize)>>,
+    free: BinaryHeap<Reverse<usize>>,
+}
+
+impl Rows {
+    fn take(&mut self, during: Span) -> usize {
+        while let Some(&Reverse((_, row))) = self.busy.peek().filter(|it| it.0.0 <= during.start) {
+            self.busy.pop();
+            self.free.push(Reverse(row));
+        }
+        let row = self.free.pop().map_or(self.busy.len(), |Reverse(row)| row);
+        self.busy.push(Reverse((during.end, row)));
+        row
+    }
 }
 
 impl<W: Write> TraceWriter<W> {
     pub fn new(out: W, span: Span) -> Self {
-        Self { out, span, tracks: HashMap::new(), row_ends: HashMap::new() }
+        Self { out, span, tracks: HashMap::new(), rows: HashMap::new() }
     }
 
-    /// Slices on one track may overlap. They take the fewest rows if they come in order of start.
+    /// Slices on one track may overlap. They must come in order of start.
     pub fn slice(
         &mut self,
         path: &[PathSegment],
@@ -38,10 +59,7 @@ impl<W: Write> TraceWriter<W> {
             return Ok(());
         }
         let first_row = self.track(path, 0, false)?;
-        let ends = self.row_ends.entry(first_row).or_default();
-        let row = ends.iter().position(|&end| end <= from).unwrap_or(ends.len());
-        ends.resize(ends.len().max(row + 1), 0);
-        ends[row] = until;
+        let row = self.rows.entry(first_row).or_default().take(from..until);
         let track = self.track(path, row, false)?;
         self.event(from, track, label.event(proto::TYPE_SLICE_BEGIN))?;
         self.event(until, track, TrackEvent { r#type: proto::TYPE_SLICE_END, ..<_>::default() })

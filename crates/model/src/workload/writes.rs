@@ -1,6 +1,8 @@
 //! Loads of storage writes: those of single hosts at fixed times, and the checkpoints of a job that
 //! repeats a collective.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::storage::{Storage, Writer};
@@ -121,13 +123,13 @@ pub(super) struct StorageClient {
     /// The number of the next write that this host takes part in, or the number of writes if there
     /// is none.
     next_write: u64,
-    /// The writes that have begun and have not ended, in the order of their message ids.
-    writers: Vec<Writer>,
+    /// The writes that have begun and have not ended, by their first message ids.
+    writers: BTreeMap<u64, Writer>,
 }
 
 impl StorageClient {
     pub fn new(position: u32, plan: &Writes) -> Self {
-        let mut client = Self { position, next_write: 0, writers: Vec::new() };
+        let mut client = Self { position, next_write: 0, writers: BTreeMap::new() };
         client.skip_writes_of_others(plan);
         client
     }
@@ -165,7 +167,7 @@ impl StorageClient {
     ) {
         let mut writer = Writer { status, ..plan.writer(load, self.next_write, self.position) };
         writer.post(&plan.storage, ready);
-        self.writers.push(writer);
+        self.writers.insert(writer.first_id.0, writer);
         self.next_write += 1;
         self.skip_writes_of_others(plan);
     }
@@ -179,19 +181,19 @@ impl StorageClient {
         plan: &Writes,
         ready: &mut Vec<ReadyMessage>,
     ) -> Option<CompletionStatus> {
-        let index = self.writers.partition_point(|it| it.first_id.0 <= id.0).checked_sub(1)?;
-        let writer = Some(&mut self.writers[index]).filter(|it| it.has_posted(id))?;
+        let latest = self.writers.range_mut(..=id.0).next_back();
+        let (&first_id, writer) = latest.filter(|(_, it)| it.has_posted(id))?;
         writer.on_acked(id, status, &plan.storage);
         writer.post(&plan.storage, ready);
         let outcome = writer.outcome(&plan.storage)?;
-        self.writers.remove(index);
+        self.writers.remove(&first_id);
         Some(outcome)
     }
 
     /// Adds the messages that this host has not handed to the NIC: first those of the writes that
     /// have begun, and then those of later writes.
     pub fn add_remaining(mut self, load: &Load, plan: &Writes, unsent: &mut Unsent<'_>) {
-        for writer in &self.writers {
+        for writer in self.writers.values() {
             unsent.add_of_writer(writer, &plan.storage, Waiting::ForEarlierStep);
             unsent.begin_part();
         }

@@ -10,8 +10,6 @@ use super::scorecard::best_first;
 use super::section::Section;
 use crate::render::backoffs::{HEADINGS, cells};
 
-/// A longer table would make the page slow to open. `verdict.json` has every incast.
-const MAX_ROWS: usize = 1_000;
 /// The tables start folded away if they have more rows than this between them.
 const MAX_UNFOLDED_ROWS: usize = 40;
 
@@ -23,9 +21,9 @@ pub fn section(comparison: &Comparison) -> Option<Section> {
                 details.episode.incasts open[rows <= MAX_UNFOLDED_ROWS] {
                     summary {
                         (scheme(place, &variant.scheme)) ", seed " (seed.summary.seed) ": "
-                        (counted(seed.incasts().len() as u64, "incast"))
+                        (counted(count(seed), "incast"))
                     }
-                    (table(seed.incasts()))
+                    (table(seed.incasts(), count(seed)))
                 }
             }
         }
@@ -44,16 +42,20 @@ pub fn section(comparison: &Comparison) -> Option<Section> {
     (rows > 0).then_some(Section { link: "Back-offs", heading, content })
 }
 
-fn table(incasts: &[Incast]) -> Markup {
+fn count(run: &fabric_verdict::AnalysedRun) -> u64 {
+    run.incast_totals().map(|(_, total)| total.incasts).sum()
+}
+
+fn table(incasts: &[Incast], all: u64) -> Markup {
     html! {
         div.scrolls { table {
             thead { tr { @for heading in HEADINGS { th scope="col" { (heading) } } } }
-            tbody { @for incast in incasts.iter().take(MAX_ROWS) {
+            tbody { @for incast in incasts {
                 tr { @for cell in cells(incast) { td { (cell) } } }
             } }
         } }
-        @if incasts.len() > MAX_ROWS {
-            p.caption { "These are the first " (MAX_ROWS) ". " code { "verdict.json" } " has them all." }
+        @if all > incasts.len() as u64 {
+            p.caption { "These are the first " (fabric_explain::MAX_INCASTS_LISTED) " and the worst. The answers above count them all." }
         }
     }
 }

@@ -1,9 +1,7 @@
 //! Whether senders backed off in time, in words. A back-off is only ever set against a pause of
 //! the same traffic.
 
-use std::cmp::Reverse;
-
-use fabric_explain::{BackoffTiming, Explanation, Incast};
+use fabric_explain::{BackoffTiming, Explanation, Incast, IncastTotal};
 use fabric_measure::phrases::{counted, listed};
 use fabric_measure::units::{Nanos, Timestamp};
 use fabric_measure::{Congestion, Unit, show};
@@ -17,8 +15,9 @@ pub fn sentences(run: &Summary, congestion: &Congestion, explanation: &Explanati
         let paused = congestion.first_pause.map(|_| format!("{}.", time_paused(run, congestion)));
         return without_incasts(run, congestion, explanation).into_iter().chain(paused).collect();
     }
-    let mut sentences = overview(incasts, congestion.first_pause.is_some());
-    sentences.extend(worst(incasts.iter()).and_then(|incast| story(incast, incasts.len() > 1)));
+    let mut sentences = overview(explanation, congestion.first_pause.is_some());
+    sentences
+        .extend(Incast::worst(incasts.iter()).and_then(|incast| story(incast, incasts.len() > 1)));
     if congestion.first_pause.is_some() {
         let others_ns = run.pause.total_ns.saturating_sub(explanation.incast_paused_ns);
         let others = (others_ns > 0).then(|| {
@@ -32,29 +31,28 @@ pub fn sentences(run: &Summary, congestion: &Congestion, explanation: &Explanati
 
 /// How many incasts had each outcome. If the run `has_pauses`, those that began elsewhere may have held
 /// up the senders of an incast that caused none.
-fn overview(incasts: &[Incast], has_pauses: bool) -> Vec<String> {
+fn overview(explanation: &Explanation, has_pauses: bool) -> Vec<String> {
     let sentence = |timeliness| {
-        let alike = Vec::from_iter(incasts.iter().filter(|it| it.timeliness() == timeliness));
-        let (which, their) = match (alike.len(), incasts.len()) {
-            (0, _) => return None,
+        let alike = explanation.incast_totals.get(&timeliness)?;
+        let (which, their) = match (alike.incasts, explanation.incast_count()) {
             (1, 1) => ("the incast".to_owned(), "its"),
             (some, all) => (
-                format!("{} of {}", some.separate_with_commas(), counted(all as u64, "incast")),
+                format!("{} of {}", some.separate_with_commas(), counted(all, "incast")),
                 if some == 1 { "its" } else { "their" },
             ),
         };
-        let total = |count: fn(&Incast) -> u64| alike.iter().copied().map(count).sum::<u64>();
-        let counted_senders = total(|it| it.backed_off_in_time.unwrap_or(it.backed_off));
+        let counted_senders =
+            if alike.with_deadline > 0 { alike.backed_off_in_time } else { alike.backed_off };
         let senders = format!(
             "{} of {their} {}",
             counted_senders.separate_with_commas(),
-            counted(total(|it| it.senders), "sender")
+            counted(alike.senders, "sender")
         );
-        let already_slow = match total(|it| it.already_slow) {
+        let already_slow = match alike.already_slow {
             0 => String::new(),
             slow => format!(" ({} still slow from earlier messages)", slow.separate_with_commas()),
         };
-        let deadline = deadline(&alike);
+        let deadline = deadline(alike);
         Some(match timeliness {
             BackoffTiming::TooLate => format!(
                 "Senders did not back off in time in {which}: {senders} had backed off before \
@@ -94,26 +92,10 @@ fn overview(incasts: &[Incast], has_pauses: bool) -> Vec<String> {
 }
 
 /// Names the events that came first in any of these incasts.
-fn deadline(incasts: &[&Incast]) -> String {
-    let comes_first = |event: fn(&Incast) -> Option<u64>| {
-        incasts.iter().any(|it| event(it).is_some() && event(it) == it.deadline_after_ns())
-    };
-    let events = [
-        comes_first(|it| it.queue_full_after_ns).then_some("the queue filled"),
-        comes_first(|it| it.first_pause_after_ns).then_some("the first pause"),
-        comes_first(|it| it.first_drop_after_ns).then_some("the first drop"),
-        comes_first(|it| it.first_trim_after_ns).then_some("the first trim"),
-    ];
-    Vec::from_iter(events.into_iter().flatten()).join(" or ")
-}
-
-/// The incast with the smallest share of senders in time. Among equals, one that had its receiver
-/// to itself is preferred, because its times owe nothing to another incast.
-pub(super) fn worst<'a>(incasts: impl Iterator<Item = &'a Incast>) -> Option<&'a Incast> {
-    incasts.min_by_key(|it| {
-        let in_time_ppm = it.backed_off_in_time.map(|count| count * 1_000_000 / it.senders);
-        (Reverse(it.timeliness()), in_time_ppm, it.overlaps_earlier, Reverse(it.senders))
-    })
+fn deadline(incasts: &IncastTotal) -> String {
+    let events = ["the queue filled", "the first pause", "the first drop", "the first trim"];
+    let first = events.into_iter().zip(incasts.deadlines).filter(|&(_, is_first)| is_first);
+    Vec::from_iter(first.map(|(event, _)| event)).join(" or ")
 }
 
 /// One incast's events in order, on its own clock. `None` if nothing happened.

@@ -238,13 +238,14 @@ fn backoffs(section: &mut Section) {
             .then(|| format!("{} of {}", some.separate_with_commas(), all.separate_with_commas()))
     };
     section.row("Incasts with a full queue or a pause", |variant| {
-        let congested = variant.incasts().filter(|it| it.deadline_after_ns().is_some());
-        share(congested.count() as u64, variant.incasts().count() as u64)
+        share(
+            variant.incast_sum(None, |it| it.with_deadline),
+            variant.incast_sum(None, |it| it.incasts),
+        )
     });
     section.row("Their senders that had backed off by then", |variant| {
-        let counts =
-            || variant.incasts().filter_map(|it| Some((it.backed_off_in_time?, it.senders)));
-        share(counts().map(|it| it.0).sum(), counts().map(|it| it.1).sum())
+        let in_time = variant.incast_sum(None, |it| it.backed_off_in_time);
+        share(in_time, variant.incast_sum(None, |it| it.senders_with_deadline))
     });
 }
 

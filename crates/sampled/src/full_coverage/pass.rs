@@ -29,9 +29,8 @@ use crate::{Error, Simulation};
 
 const PURPOSE: &str = "full coverage";
 
-/// The pass waits while the states of the spans that have not ended take more memory than this. If others do those spans,
-/// they may also take this share of the memory that no run has reserved.
-const BYTES_OF_STATES: usize = 1 << 30;
+/// The pass waits while the states of the spans that have not ended take more than [`MemoryNeeds::for_saved_states`]. If others
+/// do those spans, they may also take this share of the memory that no run has reserved.
 const SHARE_OF_FREE_MEMORY: f64 = 0.25;
 
 /// It also waits while so many spans wait for a core, since a checkpoint has nothing of what lies beyond the spans that
@@ -199,7 +198,7 @@ impl<'scope, 'a> SpanPass<'scope, 'a> {
             experiment,
             loads,
             budget,
-            max_bytes_of_states: BYTES_OF_STATES.max(free as usize),
+            max_bytes_of_states: MemoryNeeds::for_saved_states().max(free as u64) as usize,
             is_short_of_memory: executor.is_some_and(|it| it.is_short_of_memory()),
             control,
             cutter: Some(Cutter::new(experiment, fluid, budget)),

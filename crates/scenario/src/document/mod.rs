@@ -63,7 +63,8 @@ impl TomlNode {
         // Parsed TOML takes up to a hundred times the memory of its text. A resolved scenario spells out every
         // default, so it can be many times as long as its input. It has the limit of any file of a run folder.
         const MAX_BYTES: usize = 16 << 20;
-        if source.text().len() > MAX_BYTES && !crate::earlier_versions::looks_stored(source.text()) {
+        if source.text().len() > MAX_BYTES && !crate::earlier_versions::looks_stored(source.text())
+        {
             let remedy = "move messages to a flow file, and faults to a `fault_file`";
             return Err(
                 Error::new("this is over 16 MiB of TOML", remedy).at(&source.location(0..0))

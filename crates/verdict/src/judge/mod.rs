@@ -12,8 +12,8 @@ use fabric_scenario::{Metric, MetricKey, Requirement};
 use itertools::Itertools;
 
 use crate::{
-    AnalysedRun, FailureCost, RelativeRank, RunIncast, RunJob, RunResult, SchemeResult, Variant,
-    Verdict, note_on_domains,
+    AnalysedRun, FailureCost, RelativeRank, RunIncast, RunIncastTotal, RunJob, RunResult,
+    SchemeResult, Variant, Verdict, note_on_domains,
 };
 pub use assumptions::{assumptions, main_assumptions};
 pub use differences::differences;
@@ -63,6 +63,7 @@ pub(crate) fn judge(
     let given = given_fabrics(variants).into_iter().find(|&(label, _)| Some(label) == passing);
     verdict.passing_settings = given.and_then(|(label, it)| passing_settings::statement(label, it));
     verdict.incasts = seeds().flat_map(incasts).collect();
+    verdict.incast_totals = seeds().flat_map(incast_totals).collect();
     verdict.jobs = seeds().flat_map(jobs).collect();
     verdict.failures =
         variants.iter().sorted_by_key(|it| &it.scheme).filter_map(FailureCost::of).collect();
@@ -90,6 +91,15 @@ fn incasts(seed: &AnalysedRun) -> impl Iterator<Item = RunIncast> {
         seed: seed.summary.seed,
         answer: incast.timeliness(),
         incast: incast.clone(),
+    })
+}
+
+fn incast_totals(seed: &AnalysedRun) -> impl Iterator<Item = RunIncastTotal> {
+    seed.incast_totals().map(|(answer, total)| RunIncastTotal {
+        scheme: seed.summary.scheme.clone(),
+        seed: seed.summary.seed,
+        answer,
+        total: total.clone(),
     })
 }
 

@@ -38,7 +38,6 @@ impl Estimate {
         let census = Census::until_stopped(experiment);
         let cost @ Cost { engine, .. } = Cost::of(experiment, &census);
         let windows = if engine == Engine::Sampled { USUAL_WINDOWS_AT_ONCE } else { 1.0 };
-        // A run that is stopped also lists messages that it has not sent.
         let whole = experiment.fabric.settings.until.map_or(census, |_| Census::of(experiment));
         let peak_bytes = MemoryNeeds::under(experiment, &whole, engine).with_windows(windows);
         Self { census, effort: Effort::at(&cost, experiment, &census), peak_bytes }

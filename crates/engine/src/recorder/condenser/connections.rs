@@ -19,6 +19,15 @@ type Key = (NodeId, QpId);
 pub(super) struct Connections {
     indices: FxHashMap<Key, u32>,
     all: Vec<Connection>,
+    /// How many messages each retired connection has had, in blocks of a sender's consecutive numbers.
+    retired: FxHashMap<(NodeId, u32), [u8; RETIRED_PER_BLOCK as usize]>,
+}
+
+const RETIRED_PER_BLOCK: u32 = 32;
+
+/// Returns the block of [`Connections::retired`] that a connection belongs in, and its place there.
+fn block_of((src, qp): Key) -> ((NodeId, u32), usize) {
+    ((src, qp.0 / RETIRED_PER_BLOCK), (qp.0 % RETIRED_PER_BLOCK) as usize)
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -49,7 +58,10 @@ impl Connections {
     #[inline]
     fn index_of(&mut self, key: Key) -> usize {
         let add = || {
-            self.all.push(Connection::default());
+            let (block, place) = block_of(key);
+            let messages = self.retired.get(&block).map_or(0, |it| it[place]);
+            let order = OrderCheck::after(messages.into());
+            self.all.push(Connection { order, ..Connection::default() });
             self.all.len() as u32 - 1
         };
         *self.indices.entry(key).or_insert_with(add) as usize
@@ -82,9 +94,32 @@ impl Connections {
 
     /// Calls `visit` with each connection, in order of key.
     pub fn for_each(&mut self, mut visit: impl FnMut(&mut Connection)) {
+        self.in_order().into_iter().for_each(|(_, index)| visit(&mut self.all[index as usize]));
+    }
+
+    fn in_order(&self) -> Vec<(Key, u32)> {
         let mut indices = Vec::from_iter(self.indices.iter().map(|(&key, &index)| (key, index)));
         indices.sort_unstable();
-        indices.into_iter().for_each(|(_, index)| visit(&mut self.all[index as usize]));
+        indices
+    }
+
+    /// Gives `take` each connection whose messages have all ended well, in order of key, and keeps one byte of it. With that its
+    /// order is still checked if it has more messages.
+    pub fn retire(&mut self, mut take: impl FnMut(Connection)) {
+        let (indices, mut all) = (self.in_order(), std::mem::take(&mut self.all));
+        self.indices = FxHashMap::default();
+        for (key, index) in indices {
+            let connection = std::mem::take(&mut all[index as usize]);
+            let settled = connection.order.settled().filter(|_| connection.moves.is_empty());
+            if let Some(messages) = settled.and_then(|it| u8::try_from(it).ok()) {
+                let (block, place) = block_of(key);
+                self.retired.entry(block).or_default()[place] = messages;
+                take(connection);
+            } else {
+                self.indices.insert(key, self.all.len() as u32);
+                self.all.push(connection);
+            }
+        }
     }
 
     /// Iterates over the connections, in no particular order.

@@ -29,6 +29,7 @@ use std::collections::BTreeMap;
 use fabric_model::Fabric;
 use fabric_model::ids::TagId;
 use fabric_model::record::{Event, Record};
+use fabric_model::settings::QpCount;
 use fabric_model::units::{Duration, Time};
 use fabric_records::{Error, RunWriter, Summary, UnsentSlices, parallel};
 use rayon::prelude::*;
@@ -170,6 +171,9 @@ impl Condenser {
             if first.at >= self.period_end {
                 self.renew_limits(thinning::budget(&lookups.experiment.fabric));
                 self.period_end = first.at.next_multiple(PERIOD);
+                if lookups.experiment.fabric.settings.nic.qps == QpCount::PerMessage {
+                    self.retire_connections(&mut remainder);
+                }
             }
             if first.at >= self.interval_end {
                 self.take_collectives(&mut remainder.totals);
@@ -230,6 +234,18 @@ impl Condenser {
         transfers.sort_by_cached_key(|&(position, _)| position);
         self.transfers = self.transfers.saturating_add(transfers.len() as u64);
         remainder.totals.transfers.extend(transfers.into_iter().map(|(_, transfer)| transfer));
+    }
+
+    /// With a QP for each message, a run has about as many connections as slices, so it cannot keep them to its end.
+    fn retire_connections(&mut self, remainder: &mut Remainder<'_>) {
+        let (transfers, paths): (Vec<_>, Vec<_>) =
+            self.shards.par_iter_mut().map(Shard::retire).unzip();
+        let (mut transfers, mut paths) =
+            (transfers.concat(), Vec::from_iter(paths.into_iter().flatten()));
+        transfers.par_sort_by_cached_key(Transfer::order);
+        paths.sort_by_key(|record| (record.at, record.node));
+        remainder.totals.transfers.append(&mut transfers);
+        remainder.records.extend(paths.into_iter().map(Kept::made));
     }
 
     fn take_collectives(&mut self, totals: &mut SliceTotals) {

@@ -90,6 +90,20 @@ impl OrderCheck {
         (delivery, violation)
     }
 
+    /// Returns how many messages it has had, if each of them was delivered and acknowledged in turn. That number is then
+    /// all that [`Self::after`] needs to go on.
+    pub fn settled(&self) -> Option<u64> {
+        let counts = [self.next_delivery, self.next_ack, self.ended.saturating_add(self.skipped)];
+        (self.unpaired.is_empty() && counts == [self.next_end; 3]).then_some(self.next_end)
+    }
+
+    /// Returns the check of a connection that was [settled](Self::settled) after so many `messages`.
+    pub fn after(messages: u64) -> Self {
+        let mut check = Self { next_delivery: messages, ..Self::default() };
+        check.skip(messages);
+        check
+    }
+
     /// Judges the connection once all its messages have ended.
     pub fn finish(&self) -> Violation {
         if self.ended.saturating_add(self.skipped) != self.next_end {
@@ -109,7 +123,7 @@ mod tests {
     use super::*;
 
     /// Plays steps such as `d0` (message 0 is delivered), `w0` (to the wrong host), `a0` (acknowledged),
-    /// `t2` (two were tallied), `f0` (failed) and `u0` (unfinished), and returns the first violation.
+    /// `r1` (retired after one), `t2` (two were tallied), `f0` (failed) and `u0` (unfinished), and returns the first violation.
     fn first_violation(steps: &str) -> Violation {
         let mut check = OrderCheck::default();
         let found = steps.split(' ').find_map(|step| {
@@ -119,6 +133,11 @@ mod tests {
             let ending = match kind {
                 "d" => return check.deliver(Delivery { id, sequence, at, host: dst }),
                 "w" => return check.deliver(Delivery { id, sequence, at, host: NodeId(2) }),
+                "r" => {
+                    assert_eq!(check.settled(), Some(sequence));
+                    check = OrderCheck::after(sequence);
+                    return None;
+                }
                 "t" => return check.skip(sequence).map(|_| OUT_OF_TURN),
                 "a" => Ending::Acked,
                 "f" => Ending::Failed,
@@ -136,6 +155,13 @@ mod tests {
         for steps in ["d0 d1 a0 a1", "f0 d1 a1", "d0 f0 d1 u1 u2", "f0 d0 d1 a1", "d2 t2 u2 u3"] {
             assert_eq!(first_violation(steps), None, "{steps}");
         }
+    }
+
+    #[test]
+    fn a_connection_that_was_retired_is_checked_as_before() {
+        assert_eq!(first_violation("d0 a0 r1 d1 a1"), None);
+        assert_eq!(first_violation("d0 a0 r1 d0"), Some(OUT_OF_TURN));
+        assert_eq!(first_violation("d0 a0 r1 d2 a2"), Some("messages numbered out of turn"));
     }
 
     #[test]

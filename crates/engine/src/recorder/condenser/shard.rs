@@ -28,7 +28,7 @@ pub(super) struct Shard {
     pub collectives: FxHashMap<(u64, u32), CollectiveTotals>,
     /// How often each kind of violation of order was found, and the first message that had it.
     violations: FxHashMap<String, (u64, MessageId)>,
-    /// How many slices their senders have checked.
+    /// How many messages were checked by their senders, or on connections that have been retired.
     tallied: u64,
     pub failures: Failures,
     #[serde(skip)]
@@ -154,6 +154,17 @@ impl Shard {
         let (mut transfers, mut paths) = (Vec::new(), Vec::new());
         self.connections.for_each(|connection| {
             transfers.extend(std::mem::take(&mut connection.transfers));
+            paths.extend(connection.ports.drain());
+        });
+        (transfers, paths)
+    }
+
+    /// Does as [`Self::drain`] for the connections that have nothing under way, and forgets those.
+    pub fn retire(&mut self) -> (Vec<Transfer>, Vec<Record>) {
+        let (mut transfers, mut paths) = (Vec::new(), Vec::new());
+        self.connections.retire(|mut connection| {
+            self.tallied = self.tallied.saturating_add(connection.order.ended);
+            transfers.append(&mut connection.transfers);
             paths.extend(connection.ports.drain());
         });
         (transfers, paths)

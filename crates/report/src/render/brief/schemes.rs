@@ -75,11 +75,15 @@ fn queues_at_limit(variant: &Variant) -> u64 {
 }
 
 fn count(variant: &Variant, timing: BackoffTiming) -> usize {
-    variant.incasts().filter(|incast| incast.timeliness() == timing).count()
+    variant.incast_sum(Some(timing), |it| it.incasts) as usize
+}
+
+fn count_of_all(variant: &Variant) -> usize {
+    variant.incast_sum(None, |it| it.incasts) as usize
 }
 
 fn backoff_sentences(variant: &Variant) -> String {
-    let (all, unknown) = (variant.incasts().count(), count(variant, BackoffTiming::Unknown));
+    let (all, unknown) = (count_of_all(variant), count(variant, BackoffTiming::Unknown));
     let not_judged = |noun| {
         format!("The condensed records are too few to judge {}.", counted(unknown as u64, noun))
     };
@@ -139,7 +143,7 @@ fn judged_backoffs(variant: &Variant, incasts: usize) -> String {
         true => format!("Senders backed off {}", listed(failures).unwrap_or_default()),
         false => "No sender backed off".to_owned(),
     };
-    match backoffs::worst(variant.incasts()).and_then(|worst| race(worst, has_backoffs)) {
+    match Incast::worst(variant.incasts()).and_then(|worst| race(worst, has_backoffs)) {
         Some(race) if incasts == 1 => format!("{answer}: {race}."),
         Some(race) => format!("{answer}. In the worst incast {race}."),
         None => format!("{answer}."),
@@ -226,7 +230,7 @@ pub fn backoff_cell(variant: &Variant) -> String {
     if variant.measured().next().is_none() {
         return "-".to_owned();
     }
-    let all = variant.incasts().count() - count(variant, BackoffTiming::Unknown);
+    let all = count_of_all(variant) - count(variant, BackoffTiming::Unknown);
     let [late, not_enough] =
         [BackoffTiming::TooLate, BackoffTiming::NotEnough].map(|it| count(variant, it));
     let has_trouble = variant.congestion.first_pause.is_some() || losses(variant) != [0; 3];
