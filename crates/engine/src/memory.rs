@@ -8,7 +8,7 @@ mod reservations;
 
 use std::collections::BTreeSet;
 
-use fabric_model::settings::Engine;
+use fabric_model::settings::{Engine, QpCount};
 use fabric_model::topology::Tier;
 use fabric_model::units::Time;
 use fabric_model::workload::LoadKind;
@@ -27,6 +27,8 @@ const BYTES_PER_BUILT_PORT: f64 = 4e3;
 /// What any port takes in the fluid model, and in a window, which hands over and measures the whole fabric.
 const BYTES_PER_FLUID_PORT: f64 = 0.9e3;
 const BYTES_PER_PORT_OF_WINDOW: f64 = 1.5e3;
+/// What a span of a run with full coverage adds to that, since it holds two more hand-overs.
+const BYTES_PER_PORT_OF_SPAN: f64 = 2.0 * BYTES_PER_PORT_OF_WINDOW;
 /// What a message takes while it waits in its NIC.
 const BYTES_PER_WAITING_MESSAGE: f64 = 350.0;
 /// What the report takes for a read, while it judges that as an incast.
@@ -51,6 +53,8 @@ const BYTES_PER_ROW: f64 = 300.0;
 const MAX_ROWS_IN_MEMORY: f64 = 8e6;
 /// A condensed run has a row of `transfers`, which takes as much, for about so many slices.
 const SLICES_PER_TRANSFER: f64 = 50.0;
+/// With a QP for each message it has one for each slice on the network. The report traces every QP, and cannot stream those.
+const BYTES_PER_TRACED_TRANSFER: f64 = 550.0;
 /// What the report takes for a row of `operations`.
 const BYTES_PER_OPERATION: f64 = 200.0;
 /// What the recorder takes for each operation, if it keeps only those that may be on a critical path.
@@ -108,7 +112,14 @@ impl MemoryNeeds {
         let tables = rows.clamp(0.0, MAX_ROWS_IN_MEMORY) * BYTES_PER_ROW
             + operation_rows * BYTES_PER_OPERATION;
         let tables = tables.min((limit::limit() / LIMIT_DIVISOR) as f64);
-        let of_load = reads * BYTES_PER_READ + waiting * BYTES_PER_WAITING_MESSAGE;
+        // The census does not say how many slices stay inside domains, and those have no transfers.
+        let has_transfer_for_each = is_condensed
+            && fabric.settings.nic.qps == QpCount::PerMessage
+            && fabric.topology.scale_up().is_none();
+        let traced = if has_transfer_for_each { slices * share_sent } else { 0.0 };
+        let of_load = reads * BYTES_PER_READ
+            + waiting * BYTES_PER_WAITING_MESSAGE
+            + traced * BYTES_PER_TRACED_TRANSFER;
         let nodes = built_ports * BYTES_PER_BUILT_PORT + ranks * BYTES_PER_RANK;
         let fluid = (census.data_queue_pairs - census.idle_queue_pairs)
             * BYTES_PER_FLUID_QUEUE_PAIR
@@ -117,7 +128,8 @@ impl MemoryNeeds {
             + ports as f64 * BYTES_PER_FLUID_PORT;
         // A window drops its fluid model before it builds nodes, and opens only the QPs that are busy.
         // A span of a run with full coverage opens them all.
-        let of_span = if fabric.settings.has_all_packets() { queue_pairs } else { 0.0 };
+        let of_span = queue_pairs + ports as f64 * BYTES_PER_PORT_OF_SPAN;
+        let of_span = if fabric.settings.has_all_packets() { of_span } else { 0.0 };
         let window_bytes = (nodes + of_span + ports as f64 * BYTES_PER_PORT_OF_WINDOW)
             .max(fluid * SHARE_FOR_REPLAY);
         let points = (census.queue_pairs * BYTES_OF_POINTS_PER_QUEUE_PAIR)

@@ -187,3 +187,24 @@ fn a_sprayed_job_needs_no_memory_for_the_switches_that_it_cannot_reach() {
     let [packed, spread] = ["packed", "spread"].map(bytes);
     assert!((4e8..8e8).contains(&packed) && spread > 1.5 * packed, "{packed} {spread}");
 }
+
+#[test]
+fn the_ports_of_a_large_fabric_count_in_the_fluid_model_and_in_each_window() {
+    // These are the megabytes that the runs took on one thread.
+    for (engine, measured) in [
+        ("engine = 'fluid'", 337.0),
+        ("engine = 'sampled'\ncoverage = '10%'", 676.0),
+        ("engine = 'sampled'\ncoverage = '100%'", 1198.0),
+    ] {
+        let text = format!(
+            "schemes = ['dcqcn']\n{engine}\nswitch.buffer = '500MB'
+            topology = {{ kind = 'clos', hosts_per_leaf = 256, leaves = 256, spines = 8, leaf_uplinks = 8 }}
+            reads = [{{ servers = 16, clients = 4, bytes = '640kB', count = 100, every = '2ms' }}]"
+        );
+        let scenario = Scenario::load(&Request { text: Some(text), ..Request::default() }).unwrap();
+        let experiment = scenario.build("dcqcn", 1).unwrap();
+        let needs = fabric_engine::MemoryNeeds::of(&experiment, &Census::of(&experiment));
+        let ratio = needs.bytes / 1e6 / measured;
+        assert!((0.8..1.25).contains(&ratio), "{ratio} for {engine}");
+    }
+}

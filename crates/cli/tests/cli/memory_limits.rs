@@ -86,7 +86,9 @@ fn the_report_on_millions_of_pauses_fits_where_its_run_did() {
 const CLOS: &str = "topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 2 }";
 
 fn under_limit(test_dir: &TestDir, limit: &str, args: &str) -> Ended {
-    test_dir.start_under(&format!("env FABRIC_BENCH_MEMORY={limit}"), args).wait()
+    test_dir
+        .start_under(&format!("env RAYON_NUM_THREADS=2 FABRIC_BENCH_MEMORY={limit}"), args)
+        .wait()
 }
 
 /// One host is offered writes far faster than it can send them, and no estimate counts those that wait.
@@ -143,7 +145,10 @@ fn a_condensed_run_with_a_qp_for_each_message_keeps_no_closed_qp() {
         "schemes = ['dcqcn']\nprofile = 'hpcc-ns3'\nrecords.max_slice_rows = 100000\n{CLOS}\n\
          training = [{{ ranks = 16, bytes = '16kB', algorithm = 'ring', iterations = 1200 }}]"
     ));
-    under_limit(&test_dir, "300MB", "run scenario.toml --threads 2 --out o").exits(0);
+    // Its report needs over half of what its simulation would with those.
+    let args = "run scenario.toml --threads 2 --out o";
+    under_limit(&test_dir, "300MB", args).exits(2).complains("GB of memory, but only");
+    under_limit(&test_dir, "450MB", args).exits(0);
     let summary = test_dir.run_folder("o", "dcqcn", 1).summary();
     assert_eq!(summary["condensed"]["checked_messages"], summary["messages"]["total"]);
     test_dir.call("check o").exits(0);

@@ -21,6 +21,9 @@ const SHARE_TO_END: f64 = 0.99;
 /// Nothing kills it at a stated limit, so checkpoints may pass that by this factor.
 const FACTOR_TO_END_IF_STATED: f64 = 1.25;
 
+/// Under a limit that no run fits, a command must still get as far as to say so.
+const MIN_BYTES_TO_END: u64 = 150_000_000;
+
 static STATED: LazyLock<Result<Option<u64>, String>> = LazyLock::new(|| {
     let Some(text) = std::env::var_os(LIMIT_VARIABLE).filter(|it| !it.is_empty()) else {
         return Ok(None);
@@ -43,7 +46,8 @@ pub struct MemoryBounds {
 impl MemoryBounds {
     /// Returns those of this process. From now on its tables keep to a stated limit too.
     pub fn of_process() -> Self {
-        Self::under(SystemMemory::get(), STATED.clone().ok().flatten())
+        let bounds = Self::under(SystemMemory::get(), STATED.clone().ok().flatten());
+        Self { to_end: bounds.to_end.max(MIN_BYTES_TO_END), ..bounds }
     }
 
     fn under(SystemMemory { resident, addresses }: SystemMemory, stated: Option<u64>) -> Self {
