@@ -160,7 +160,7 @@ fn a_verdict_lists_a_runs_first_incasts_and_counts_them_all() {
     let test_dir = TestDir::with_scenario(&format!("schemes = ['dcqcn']\n{CLOS}\n{reads}"));
     test_dir.call("run scenario.toml --out o").exits(0).prints("2,500 incasts");
     test_dir.call("report o").exits(0).prints("of their 5,000 senders");
-    let verdict = &crate::harness::report(&test_dir, "")["verdict"];
+    let verdict = crate::harness::report(&test_dir, "");
     assert_eq!(verdict["incasts"].as_array().unwrap().len(), 1000);
     let total = &verdict["incast_totals"][0];
     assert_eq!([&total["incasts"], &total["senders"]], [2500, 5000]);
