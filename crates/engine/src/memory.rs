@@ -124,8 +124,9 @@ impl MemoryNeeds {
         let fluid = (census.data_queue_pairs - census.idle_queue_pairs)
             * BYTES_PER_FLUID_QUEUE_PAIR
             + census.idle_queue_pairs * BYTES_PER_SLEEPING_QUEUE_PAIR
-            + ranks * BYTES_PER_FLUID_RANK
-            + ports as f64 * BYTES_PER_FLUID_PORT;
+            + ranks * BYTES_PER_FLUID_RANK;
+        // The costs of QPs were fitted on busy fabrics, and so include those of the ports.
+        let fluid = fluid.max(ports as f64 * BYTES_PER_FLUID_PORT);
         // A window drops its fluid model before it builds nodes, and opens only the QPs that are busy.
         // A span of a run with full coverage opens them all.
         let of_span = queue_pairs + ports as f64 * BYTES_PER_PORT_OF_SPAN;
