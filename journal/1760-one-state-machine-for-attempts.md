@@ -60,6 +60,9 @@ All 18 scripts of the outside check pass. Its parts `cluster`, `team` and `moves
 The four tests of the old simulation keep their seeds, loads and limits, and now have the real worker. The test of moves under faults also kills single processes.
 The unit tests of the end of a turn and of refused partitions moved with their code.
 
+`a_sampled_run_that_takes_turns_with_another_owner_ends_with_the_result_of_one_machine` failed once at a load of 150: its run ended before it was handed on. The test let the run go on as soon as the borrower began,
+but a lender first runs for four times as long as it took to start. It now holds the run for that long, and asserts what it did. That cause is from the code, and the failure was not repeated.
+
 ## What stands in the way
 
 - Windows, spans and tests of cycles have no checkpoints. A stop or a move loses those under way, and a turn waits for them.

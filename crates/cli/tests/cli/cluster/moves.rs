@@ -275,12 +275,16 @@ fn a_sampled_run_that_takes_turns_with_another_owner_ends_with_the_result_of_one
     let cluster = Cluster::new("--servers 1 --workers 0");
     cluster.test_dir.write("sampled.toml", windows::SCENARIO);
     let worker = cluster.start(WORKER);
+    let began = std::time::Instant::now();
     let ann = cluster.start_as("ann", &format!("{} --out there", windows::RUN));
     // However fast this machine is, the run lasts until its turn is over.
     let process = cluster.slow_down_until(&worker, |status| !status.progress.is_empty());
     signal(process, Signal::STOP);
+    let started_within = began.elapsed();
     let _bob = cluster.start_as("bob", &format!("sweep scenario.toml {ENDLESS} --out bob"));
     cluster.run_where("Bob's turn", |run| run.owner == "bob" && !run.attempts.is_empty());
+    // A lender first runs for four times as long as it took to start, which is long on a busy machine.
+    std::thread::sleep((5 * started_within).saturating_sub(began.elapsed()));
     signal(process, Signal::CONT);
 
     cluster.test_dir.call(&format!("{} --threads 1 --out here", windows::RUN)).exits(0);
