@@ -15,6 +15,7 @@ An outside check broke answers of `advise --survive link` in six ways. Each earl
 3. **Four kinds of cut take turns**: at a last packet, early, during a drawn message, and anywhere. A run lists up to about 160.
 4. **Each seed gets the first four**, and its busiest link down from the start.
 5. **A confirmed candidate gets 300 more**, or fewer if runs are long. The last third lie within 33 µs of the cuts that gave the worst figures or lost the most packets. A cut that refutes one candidate is tried on later ones.
+6. **A percentile that a cut has moved by a whole timeout** gets a timeout added in every later run.
 
 ## Against brute force
 
@@ -33,14 +34,14 @@ I drew 30 scenarios on a Clos of 12 hosts, from seven loads, 15 metrics, three s
 - **All cuts on every seed.** Twenty cuts on each of 20 seeds cost as much, but they are spent on every candidate that reaches a confirmation, and most of those fail on a seed anyway.
 - **Further cuts from whatever budget is left.** The candidate that follows a refuted one would get the fewest, just when luck is most likely. So the budget keeps them back, and an answer that cannot have them is unconfirmed.
 - **Adding a timeout only where no simulated cut struck.** That needs proof that a cut made the right QP wait, for each part and metric. The sum is close to an aimed cut anyway: for a checkpoint, the confirmed figure was 1.09 ms and the worst cut gave 1.12 ms. A candidate that the sum refutes still gets one aimed cut, so that the user has a run to look at.
-- **Adding a timeout to a percentile if enough operations overlap.** On a large fabric enough always do, though hardly ever on one link. One scenario showed the need for something: the median of four writes was 67 ms under a cut that came only in the last batch of 300. The close cuts are for such cases.
+- **Adding a timeout to a percentile if enough operations overlap.** On a large fabric enough always do, though hardly ever on one link. One scenario showed the need for something: the median of four writes was 67 ms under a cut that came only in the last batch of 300. The close cuts are for such cases. With them the search refuted the scenario, and then confirmed adaptive flowlets with the same timeout of 67 ms. Of 1,600 cuts on 20 other seeds, 3 broke that answer, with up to 1.13 ms for a limit of 0.53 ms, though none by a timeout. Step 6 came from this, and the answer now has a timeout of 66 µs too. Only that scenario was run again with step 6.
 
 ## What it costs, and what is left
 
 An answer takes about five times the runs. In the scenario with four writes, two candidates failed their further cuts and the budget of 1,200 ended before a third was confirmed, so the default is now 2,000.
 A run that was not asked to record paths no longer looks for weak points at all, which saves every passing run with faults or spraying two passes over its messages. That was not timed.
 
-The cuts are still a sample. A limit within a few percent of the confirmed figure can be broken, as the ratio of 1.06 shows, and so can a percentile by a cut that takes several last packets at once and is rarer than one in several hundred.
+The cuts are still a sample. A limit within about 10% of the confirmed figure can be broken, as the ratio of 1.10 shows, and so can any limit by a cut that is rarer than one in several hundred. The close cuts did not lower that ratio on these scenarios.
 
 Adding the reconvergence to a short timeout is cautious. One all-to-all was confirmed at 0.77 GB/s, where no cut gave under 1.2. I kept it, because [recurring timeouts](bugs/survive-link-misses-timeouts-that-recur.md) have reached that sum, and the manual now says so.
 

@@ -5,7 +5,7 @@
 //! the simulated cuts have missed.
 
 use fabric_explain::{Cause, Diagnosis};
-use fabric_measure::{Figure, MetricKey};
+use fabric_measure::{Figure, MetricKey, Metrics};
 use fabric_records::{Engine, PathRecords};
 
 use crate::MeasuredRun;
@@ -19,11 +19,12 @@ pub(super) fn can_aim_at_last_packets(run: &MeasuredRun) -> bool {
         && summary.basis() == Engine::Packet
 }
 
-/// Returns a `run` with the harm of its lost tails.
-pub(super) fn with_lost_tails(run: &MeasuredRun) -> MeasuredRun {
+/// Returns a `run` with the harm of its lost tails. A figure that no single one moves gets its time of
+/// the `waits`, if it has one.
+pub(super) fn with_lost_tails(run: &MeasuredRun, waits: &Metrics) -> MeasuredRun {
     let mut result = run.clone();
     let harmed = |key: &MetricKey, figure| {
-        let harm = run.lost_tails.get(key.clone());
+        let harm = run.lost_tails.get(key.clone()).or_else(|| waits.get(key.clone()));
         harm.map_or(figure, |harm| with_harm(key.metric, figure, harm))
     };
     result.metrics = run.metrics.iter().map(|(key, it)| (key.clone(), harmed(key, it))).collect();

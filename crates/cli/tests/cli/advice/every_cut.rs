@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use fastrand::Rng;
 use serde_json::Value;
 
-use super::{advise, seeds};
+use super::{advise, seeds, sets};
 use crate::harness::TestDir;
 use crate::random_scenario::seeds as drawn_seeds;
 use crate::side_by_side::check_seeds;
@@ -199,4 +199,16 @@ fn an_answer_says_how_many_cuts_it_has_passed() {
     let cuts = table.lines().filter(|row| row.contains("link 1 from")).count();
     assert!(cuts > 50, "{cuts}");
     ended.prints(&format!("passed {cuts} simulated link failures"));
+}
+
+/// About one cut in several hundred takes the last packets of three of these four writes.
+#[test]
+fn a_timeout_that_a_rare_cut_has_shown_in_a_median_rules_out_all_candidates_that_have_it() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['hpcc']\nrouting.reconvergence = '50us'\nrequirements.write_p50 = '525290ns'\n\
+         topology = { kind = 'clos', leaves = 3, hosts_per_leaf = 4, spines = 2, leaf_uplinks = 2 }\n\
+         writes = [{ servers = '0-3', clients = '6-9', count = 4, bytes = '512KiB', within = '50us' }]",
+    );
+    let (advice, ended) = advise(&test_dir, "--survive link");
+    assert!(sets(&advice).iter().any(|it| it.starts_with("nic.rto=")), "{}", ended.stdout);
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Index;
 use std::sync::Arc;
 
-use fabric_measure::Metric;
+use fabric_measure::{Metric, MetricKey};
 use fabric_model::hardware::Hardware;
 use fabric_verdict::advice::Evaluation;
 use fabric_verdict::{LOSSES, WatchdogActions, note_on_domains};
@@ -89,6 +89,8 @@ pub(crate) struct Trials {
     seeds_with_all_cuts: BTreeSet<u64>,
     /// The trials that only their further cuts have refuted. Later ones must pass those cuts too.
     refuted_by_further_cuts: Vec<TrialId>,
+    /// The required percentiles that some cut has moved by a whole timeout.
+    percentiles_that_wait: BTreeSet<MetricKey>,
 }
 
 impl Trial {
@@ -171,6 +173,7 @@ impl Trials {
             results,
             seeds_with_all_cuts: BTreeSet::new(),
             refuted_by_further_cuts: Vec::new(),
+            percentiles_that_wait: BTreeSet::new(),
         }
     }
 
@@ -512,7 +515,7 @@ impl Trials {
         };
         let similar = self.trials.iter().filter(|it| it.has_full_run(seed)).min_by_key(distance);
         let run = corrected(self.uncut_run(id, seed), similar.map(|it| &it.runs[&seed]));
-        let run = self.with_lost_tails(&run).unwrap_or(run);
+        let run = self.with_lost_tails(id, &run).unwrap_or(run);
         self.trials[id.0].runs.insert(seed, run);
         true
     }

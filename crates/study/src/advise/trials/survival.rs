@@ -8,9 +8,11 @@ use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 
 use fabric_explain::Cause;
+use fabric_measure::{Metric, MetricKey};
 use fabric_verdict::advice::{Evaluation, FailingRun};
 use itertools::Itertools;
 
+use super::super::candidate::Timeouts;
 use super::super::cuts::{Cut, FIRST_CUTS, MAX_CUTS};
 use super::super::goal::shortfall;
 use super::super::lost_tail::{can_aim_at_last_packets, with_lost_tails};
@@ -46,9 +48,26 @@ impl Trials {
             }
     }
 
-    /// If trials must survive a failed link, and this `run` passes, returns it with the harm of its lost tails.
-    pub(super) fn with_lost_tails(&self, run: &MeasuredRun) -> Option<MeasuredRun> {
-        (self.survives_cuts && self.goal.evaluate([run]).passes).then(|| with_lost_tails(run))
+    /// If trials must survive a failed link, and this `run` of the trial `id` passes, returns it with the harm of its
+    /// lost tails.
+    pub(super) fn with_lost_tails(&self, id: TrialId, run: &MeasuredRun) -> Option<MeasuredRun> {
+        let timeouts = self[id].candidate.timeouts;
+        let waits = self.percentiles_that_wait.iter();
+        let waits = waits.filter_map(|key| Some((key.clone(), timeout_ns(key.metric, timeouts)?)));
+        (self.survives_cuts && self.goal.evaluate([run]).passes)
+            .then(|| with_lost_tails(run, &waits.collect()))
+    }
+
+    /// Notes the percentiles that a cut has moved by a whole timeout, in this `run` of the trial `id`. Such a cut
+    /// takes several last packets at once and is rare, so another candidate might escape it only by luck.
+    fn note_waits(&mut self, id: TrialId, seed: u64, run: &MeasuredRun) {
+        let (uncut, timeouts) = (self.uncut_run(id, seed), self[id].candidate.timeouts);
+        let has_waited = |key: &MetricKey| {
+            let delay_ns = run.metrics.get(key.clone())? - uncut.metrics.get(key.clone())?;
+            Some(delay_ns.is_finite() && delay_ns >= timeout_ns(key.metric, timeouts)?)
+        };
+        let keys = self.goal.metrics().into_iter().filter(|key| has_waited(key) == Some(true));
+        self.percentiles_that_wait.extend(Vec::from_iter(keys));
     }
 
     /// The cuts on this `seed` that have refuted trials with the hardware of the trial `id`, the latest first.
@@ -70,7 +89,7 @@ impl Trials {
         let (mut failed, mut too_slow) = (Vec::new(), Vec::new());
         for (&(id, seed), run) in requests.iter().zip(&mut *results) {
             let mut tried = CutsTried::None;
-            match self.with_lost_tails(run) {
+            match self.with_lost_tails(id, run) {
                 Some(harmed) => {
                     if !self.goal.evaluate([&harmed]).passes {
                         tried = CutsTried::All;
@@ -147,6 +166,7 @@ impl Trials {
             }
             if !self.goal.evaluate([run]).passes {
                 trial.failing_cut.get_or_insert((seed, cut));
+                self.note_waits(id, seed, run);
             }
         }
         Ok(runs)
@@ -198,6 +218,17 @@ impl Trials {
         });
         results.min_by(|a, b| shortfall(a).total_cmp(&shortfall(b)))
     }
+}
+
+/// The timeout that the operations wait for, if the `metric` is a percentile of their times.
+fn timeout_ns(metric: Metric, timeouts: Timeouts) -> Option<f64> {
+    use Metric::*;
+    let timeout = match metric {
+        ReadP50 | ReadP99 | WriteP50 | WriteP99 => timeouts.nic,
+        IterationP99 => timeouts.nccl,
+        _ => return None,
+    };
+    Some(timeout.as_nanos() as f64)
 }
 
 pub(super) fn cannot_cut(why: String) -> Error {
