@@ -18,8 +18,8 @@ With the forecast mended, 600 small scenarios had no breach, with short or long 
 
 | Repair | Result |
 |---|---|
-| Every difference counts at once as passed on early, or is taken back | No breach in the hall, but the queues that telemetry shows changed. A job beside short bursts under HPCC became 21% too fast, and a read tail fell to half of that of packets. Seven tests failed |
-| Only an excess beyond one step's bytes does, and time that the link had to spare pays it off | Kept. Those tests pass |
+| Every difference counts at once as passed on early, or is taken back | The queues that telemetry shows changed. A job beside short bursts under HPCC became 21% too fast, and a read tail fell to half of that of packets. Six tests failed |
+| Only an excess beyond one step's bytes does, and time that the link had to spare pays it off | Kept. Those tests pass, and no hall or small scenario has a breach |
 
 We also thought of making each QP offer in the next step what it had moved too much. That doubles the noise in the offers, and a QP that ends never pays. It was not built.
 

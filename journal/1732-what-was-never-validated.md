@@ -14,8 +14,8 @@ A mark was sure unless a rule objected, and `gaps/settings.rs` had a rule for ea
 | A quantity between two drawn ones counts | Otherwise only the few drawn buffers and thresholds could be sure. Each key is judged alone, so a combination may still be new |
 | Five drawn settings do not count | The model ignores them, and they are drawn only to check that they give a gap |
 | ECN thresholds for each rate count as the general ones | They were keys of their own, so a rate of 300 Gb/s was unsure for that alone |
-| A third of the small scenarios draw one thing more | Flow files, `doca-rtt`, a chain of switches, overloaded clients and 22 settings would else be unsure. A setting is drawn only about 15 times, which is thin |
-| No parameter of a scheme is drawn | With about 240 of them to vary each way, 2,000 scenarios would have each twice |
+| A third of the small scenarios draw one thing more | Flow files, `doca-rtt`, a chain of switches, overloaded clients and 22 settings would else be unsure. A setting is drawn only about 12 times, which is thin |
+| No parameter of a scheme is drawn | They are too many for 2,000 scenarios to have each more than a few times |
 
 So plug-ins, changed parameters, several priorities, settings for a tier, the profiles, cables of over 5 µs and flows that wait for others are always unsure. `tune` still ranks by figures, and its answer goes on to packets. To win one of those back, draw it in `validation/src/fluid/wider.rs` and renew both tables.
 

@@ -10,7 +10,7 @@ A QP offers each link a forecast of what the queues before it will pass. That fo
 
 ## Fix
 
-The forecast is made after the losses, with the real limit on what is passed on early. QPs count what they move beyond their offers, the counters of ports include it, and [the model checks every link](../1730-checks-of-physics.md). Trimmed headers now take their share of the link too.
+The forecast is made after the losses, with the real limit on what is passed on early. QPs count what they move beyond their offers, the counters of ports include it, and [the model checks every link](../1730-checks-of-physics.md). Trimmed headers now take their share of the link too. The figure is 80 ms. It is now too slow, probably since long steps have six times the trims of packets.
 
 ## Test
 

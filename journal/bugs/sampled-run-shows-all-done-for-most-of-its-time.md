@@ -10,7 +10,7 @@ The window from the start of the run, which an unsure mark on a few reads gets, 
 
 ## Fix
 
-When such a window is chosen, the share goes back to what is done of all the work that is then known. Leaving room for it in every run would make most runs end at half.
+When such a window is chosen, the share goes back to what is done of all the work that is then known. Until that is decided, it stays at or under 97%. Leaving room for it in every run would make most runs end at half.
 
 ## Test
 

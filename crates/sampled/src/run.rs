@@ -225,7 +225,7 @@ impl Simulation<'_> {
         sampler: &mut Sampler<'_, '_>,
         share: &ShareDone,
     ) -> Result<(Combined, Estimation), Error> {
-        let [pass, first] = share.stages(sampler.seconds());
+        let [pass, first, second] = share.stages(sampler.seconds());
         let Self { experiment, requirements, control, .. } = *self;
         let Notes { budget, survey, early, .. } = notes;
         run.summary.engine = Some(fabric_records::Engine::Fluid);
@@ -282,7 +282,7 @@ impl Simulation<'_> {
         if !unsure.is_empty() {
             let mut lists = candidates::of(&fluid, &unsure);
             lists.retain(|list| list.is_decisive);
-            outcome = round(choose(lists, all * SHARE_FOR_UNSURE), Some([first, 1.0]))?;
+            outcome = round(choose(lists, all * SHARE_FOR_UNSURE), Some([first, second]))?;
         }
         let unsure = unsure_keys(requirements, &outcome.0.0.sources);
         if let Some(recheck) = recheck_of_operations(&unsure, &outcome.0.0.sources, &fluid, *budget)

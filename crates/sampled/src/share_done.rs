@@ -14,6 +14,9 @@ use crate::run::MIN_LATE_SHARE;
 /// The windows for unsure requirements take this share of the first round on average, since many runs have no second.
 const SHARE_OF_SECOND_ROUND: f64 = 0.18;
 
+/// A run that may yet choose a window from its start does not say that it is done.
+const MOST_BEFORE_FURTHER_WINDOWS: f64 = 0.97;
+
 /// An executor is taken to have at least so many cores for windows.
 const CORES_OF_EXECUTOR: usize = 16;
 
@@ -76,11 +79,13 @@ impl ShareDone {
         self.highest.get()
     }
 
-    /// Returns the share that is done now that the pass has ended, and that which will be after the first round of windows.
-    pub fn stages(&self, windows: WindowSeconds) -> [f64; 2] {
+    /// Returns the share that is done now that the pass has ended, and those which will be after the first and the second
+    /// round of windows.
+    pub fn stages(&self, windows: WindowSeconds) -> [f64; 3] {
         let done = self.during_pass(1.0, windows);
         let all = self.pass + windows.given.max(self.expected) + self.second_round();
-        [done, (1.0 - self.second_round() / all).max(done)]
+        let last = if self.can_look_back { MOST_BEFORE_FURTHER_WINDOWS.max(done) } else { 1.0 };
+        [done, (1.0 - self.second_round() / all).clamp(done, last), last]
     }
 
     /// Returns the share that is done once `windows` have been chosen for which the [stages](Self::stages) left no room. It then
@@ -110,7 +115,7 @@ mod tests {
         assert_eq!(percent(0.0, 200.0, 50.0), 15.0);
         assert_eq!(percent(0.0, 900.0, 750.0), 15.0);
         assert_eq!(percent(1.0, 900.0, 150.0), 90.0);
-        assert_eq!(share.stages(WindowSeconds { given: 900.0, left: 0.0 }), [1.0, 1.0]);
+        assert_eq!(share.stages(WindowSeconds { given: 900.0, left: 0.0 }), [1.0; 3]);
     }
 
     #[test]
@@ -120,6 +125,6 @@ mod tests {
             ShareDone { pass: 32.0, expected, least, can_look_back: true, ..ShareDone::default() };
         share.expect_solos(WindowSeconds { given: 50.0, left: 50.0 });
         let stages = share.stages(WindowSeconds { given: 50.0, left: 0.0 });
-        assert_eq!(stages.map(|it| (100.0 * it).round()), [41.0, 91.0]);
+        assert_eq!(stages.map(|it| (100.0 * it).round()), [41.0, 91.0, 97.0]);
     }
 }

@@ -11,6 +11,10 @@ use crate::{Metric, MetricKey, Metrics, Unit};
 /// With fewer operations, the 99th percentile is only the slowest.
 const MIN_OPERATIONS_FOR_P99: u64 = 100;
 
+/// The length of the steps of a very large run, and how many of them an operation must last for them to resolve it.
+const LONG_STEP_NS: u64 = 10_000;
+const MIN_LONG_STEPS: f64 = 10.0;
+
 /// One figure of the fluid model, among the others of its run.
 #[derive(Clone, Copy)]
 pub(super) struct Subject<'a> {
@@ -106,7 +110,8 @@ impl<'a> Subject<'a> {
             self.with_fastest(),
         ];
         let luck = luck.map(|it| it.filter(|_| has_luck));
-        let others = [self.with_waits(figure), self.on_any_critical_path()];
+        let unresolved = self.within_long_steps().filter(|_| has_luck);
+        let others = [self.with_waits(figure), self.on_any_critical_path(), unresolved];
         let all = others.into_iter().chain(luck).flatten();
         let [low, high] = all.fold(ends, |[low, high], it| [low.min(it[0]), high.max(it[1])]);
         let step = self.resolution().filter(|_| high > 0.0 || self.metric.unit() == Unit::Bytes);
@@ -122,6 +127,24 @@ impl<'a> Subject<'a> {
             Unit::Bytes => Some(estimation.step_bytes as f64),
             _ => None,
         }
+    }
+
+    /// A long step outlasts a round trip, so each wait for a message or a queue is rounded up to it. An operation of only a few
+    /// such steps may consist of those waits, and can be any amount quicker with packets.
+    fn within_long_steps(self) -> Option<[f64; 2]> {
+        use Metric::*;
+        let step_ns =
+            self.run.estimation.as_ref().map(|it| it.step_ns).filter(|&it| it >= LONG_STEP_NS)?;
+        let longest =
+            [CollectiveTime, ReadMax, WriteMax].into_iter().find_map(|it| self.sibling(it))?;
+        let best = match self.metric.unit() {
+            Unit::Nanoseconds if self.metric != LongestPause => {
+                self.fluid * (1.0 - self.network_share())
+            }
+            Unit::GigabytesPerSecond => f64::INFINITY,
+            _ => return None,
+        };
+        (longest < MIN_LONG_STEPS * step_ns as f64).then_some([best; 2])
     }
 
     /// Other loads have their queues and their phases at other times with packets, and a window inherits the fluid model's

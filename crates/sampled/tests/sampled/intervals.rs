@@ -168,3 +168,18 @@ fn steps_that_outlast_a_round_trip_leave_the_better_side_open_under_credit() {
     let [low, high] = interval(&run_under("rccc", text, FLUID), WriteP99);
     assert!((low..=high).contains(&exact) && high.is_finite(), "{low} to {high} for {exact}");
 }
+
+/// Packets have twice the bandwidth of the fluid model here.
+#[test]
+fn long_steps_do_not_resolve_a_short_collective() {
+    let text = "seed = 5638
+        topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 2, rate = '400Gbps', length = '3m' }
+        training = [{ ranks = '23,12,3,26,28,19,2,9', bytes = '12MiB', collective = 'broadcast' },
+                    { tag = 'short', ranks = '7,26,17,8,13,18,25,27', bytes = '64KiB', iterations = 4, algorithm = 'halving-doubling' }]
+        fluid_steps = 'long'";
+    let [packets, fluid] = [&[], FLUID].map(|it| run_under("powertcp", text, it));
+    for key in [BusBandwidth, LastDelivery].map(|it| MetricKey::of_load("short", it)) {
+        let (exact, [low, high]) = (packets.metrics.get(&key).unwrap(), interval(&fluid, key));
+        assert!((low..=high).contains(&exact), "{low} to {high} for {exact}");
+    }
+}
