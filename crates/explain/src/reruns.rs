@@ -70,7 +70,7 @@ impl Removal {
     pub const SPEED_UP: f64 = 16.0;
 }
 
-/// A rerun's figures, what they were taken from, and [those of its single jobs](fabric_measure::Measures::of_jobs).
+/// A rerun's figures, what they were taken from, and [those of its single jobs](fabric_measure::metrics::Measures::of_jobs).
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RerunFigures(pub Metrics, pub Provenances, #[serde(default)] pub Metrics);
 

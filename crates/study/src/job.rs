@@ -137,21 +137,29 @@ impl Job {
         })
     }
 
-    /// Resolves the scenarios of `jobs` that another build was asked for, and that have the same files, as this build
-    /// would for the same command. One that this build refuses stays as it is, so that its run says why.
-    pub fn carry_over(jobs: &mut [Self]) {
-        let files = jobs.iter().take(1).flat_map(|job| &job.files);
-        let loader = Loader::sealed(files.map(|(name, file)| (name.into(), file.contents.clone())));
-        for job in jobs {
-            let (text, schemes) = (Some(job.scenario.text().into()), vec![job.label.clone()]);
-            if let Ok(scenario) =
-                loader.load(&Request { text, schemes, is_carried_over: true, ..Request::default() })
-            {
-                let resolved = scenario.resolved(&job.label, job.seed);
-                if resolved.files.iter().all(|(name, _)| job.files.contains_key(name)) {
-                    job.scenario = resolved.toml.into();
-                }
-            }
+    /// A hash that jobs with the same files have in common if they differ only in their seeds.
+    pub fn key_without_seed(&self) -> Key {
+        let (text, line) = (self.scenario.text(), format!("\nseed = {}\n", self.seed));
+        let text = format!("\n{text}").replacen(&line, "\n", 1);
+        Self::key_of(BUILD, &self.label, 0, &text, [])
+    }
+
+    /// Resolves the scenario of this job, which another build was asked for, as this build would for the same command.
+    /// `take` gets the text for each of the `seeds` in turn. It gets none if this build refuses the scenario, which
+    /// should then stay as it is, so that its run says why.
+    pub fn carry_over(&self, seeds: &[u64], mut take: impl FnMut(&str)) {
+        let files = self.files.iter().map(|(name, file)| (name.into(), file.contents.clone()));
+        let (text, schemes) = (Some(self.scenario.text().into()), vec![self.label.clone()]);
+        let request = Request { text, schemes, is_carried_over: true, ..Request::default() };
+        let Ok(scenario) = Loader::sealed(files).load(&request) else { return };
+        let files = scenario.resolved(&self.label, self.seed).files;
+        if files.iter().any(|(name, _)| !self.files.contains_key(name)) {
+            return;
+        }
+        let resolve = |seed| scenario.resolved(&self.label, seed).toml;
+        match seeds.get(3).and_then(|_| ScenarioText::for_any_seed(resolve)) {
+            Some(text) => seeds.iter().for_each(|&seed| take(&text(seed))),
+            None => seeds.iter().for_each(|&seed| take(&resolve(seed))),
         }
     }
 

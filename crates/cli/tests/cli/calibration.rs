@@ -397,7 +397,7 @@ fn a_slow_nic_does_not_count_as_latency_too() {
 
 /// Calibrates two servers with four NICs of 400 Gb/s to a ring of 128 MiB that follows a `command`.
 fn calibrated_to_ring(command: &str, busbw: f64) -> Value {
-    let rack = "schemes = ['dcqcn']\nservers = { count = 2, nics = 4 }\n\
+    let rack = "schemes = ['dcqcn']\nnccl.schedule = 'nccl'\nservers = { count = 2, nics = 4 }\n\
                 topology = { kind = 'rail-optimised', rate = '400Gbps' }\n";
     let (test_dir, bytes) = (TestDir::with_scenario(rack), 1u64 << 27);
     let micros = 120.0 + bytes as f64 * 1.875 / busbw / 1e3;

@@ -100,31 +100,89 @@ impl Server {
             Some(shared) => self.read_file(shared.base).await?,
             None => Vec::new(),
         };
-        let mut specs = jobs.to_vec();
-        let resolved = run_blocking(move || {
-            let whole = |spec: &JobSpec| {
-                let shared = spec.shared.as_ref().map(|it| it.delta.apply(&base)).transpose()?;
-                let scenario = shared.unwrap_or_else(|| spec.scenario.clone()).into();
-                Ok(Job {
-                    label: spec.label.clone(),
-                    seed: spec.seed,
-                    scenario,
-                    files: files.clone(),
-                })
-            };
-            let mut whole = specs.iter().map(whole).collect::<Result<Vec<_>>>()?;
-            Job::carry_over(&mut whole);
-            let base = String::from_utf8_lossy(&base);
-            let base = Base::new(&base);
-            for (spec, job) in specs.iter_mut().zip(whole) {
-                match &mut spec.shared {
-                    Some(shared) => shared.delta = base.delta_to(&job.scenario.text()),
-                    None => spec.scenario = job.scenario.text().into(),
-                }
-            }
-            Ok(specs)
-        });
-        jobs.clone_from_slice(&resolved.await?);
+        let specs = jobs.to_vec();
+        jobs.clone_from_slice(&run_blocking(move || resolved_again(specs, &base, &files)).await?);
         Ok(())
+    }
+}
+
+/// A scenario may be large, so this holds one at a time, and loads each once for all its seeds.
+fn resolved_again(
+    mut specs: Vec<JobSpec>,
+    base: &[u8],
+    files: &BTreeMap<String, InputFile>,
+) -> Result<Vec<JobSpec>> {
+    let whole = |spec: &JobSpec| -> Result<Job> {
+        let shared = spec.shared.as_ref().map(|it| it.delta.apply(base)).transpose()?;
+        let scenario = shared.unwrap_or_else(|| spec.scenario.clone()).into();
+        Ok(Job { label: spec.label.clone(), seed: spec.seed, scenario, files: files.clone() })
+    };
+    let mut alike = HashMap::<_, Vec<&mut JobSpec>>::new();
+    for spec in &mut specs {
+        alike.entry(whole(spec)?.key_without_seed()).or_default().push(spec);
+    }
+    let base = String::from_utf8_lossy(base);
+    let base = Base::new(&base);
+    for group in alike.into_values() {
+        let (job, seeds) = (whole(group[0])?, Vec::from_iter(group.iter().map(|it| it.seed)));
+        let mut group = group.into_iter();
+        job.carry_over(&seeds, |text| {
+            let spec = group.next().expect("each seed is that of a job");
+            match &mut spec.shared {
+                Some(shared) => shared.delta = base.delta_to(text),
+                None => spec.scenario = text.into(),
+            }
+        });
+    }
+    Ok(specs)
+}
+
+#[cfg(test)]
+mod tests {
+    use fabric_study::JobFactory;
+
+    use super::*;
+    use crate::api::SharedScenario;
+
+    fn jobs(buffer: &str) -> Vec<Job> {
+        let text = format!(
+            "topology = {{ kind = 'star', hosts = 4 }}\nswitch.buffer = '{buffer}'\n\
+             training = [{{ ranks = 4, bytes = '1MiB' }}]"
+        );
+        let job = Job { label: "hpcc".into(), seed: 1, scenario: text.into(), files: [].into() };
+        JobFactory::default().jobs(&job.load().unwrap(), "hpcc", 8..13)
+    }
+
+    #[test]
+    fn the_seeds_of_one_scenario_are_loaded_together_and_each_gets_the_text_of_its_command() {
+        let jobs = [jobs("16MB"), jobs("32MB")].concat();
+        let keys = Vec::from_iter(jobs.iter().map(Job::key_without_seed));
+        assert_eq!(keys, [[keys[0]; 5], [keys[5]; 5]].concat());
+        assert_ne!(keys[0], keys[5]);
+
+        // An earlier release lacks this key.
+        let earlier = |job: &Job| {
+            let lines = job.scenario.split_inclusive('\n');
+            String::from_iter(lines.filter(|it| !it.contains("tuner_rules")))
+        };
+        let text = earlier(&jobs[0]);
+        assert_ne!(text, *jobs[0].scenario);
+        let spec = |job: &Job| JobSpec {
+            label: job.label.clone(),
+            seed: job.seed,
+            shared: Some(SharedScenario {
+                base: Hash::of(text.as_bytes()),
+                delta: Base::new(&text).delta_to(&earlier(job)),
+            }),
+            scenario: String::new(),
+            inputs: [].into(),
+            varied: String::new(),
+            job_options: Default::default(),
+        };
+        let specs = jobs.iter().map(spec).collect();
+        let specs = resolved_again(specs, text.as_bytes(), &BTreeMap::new()).unwrap();
+        for (spec, job) in specs.into_iter().zip(&jobs) {
+            assert_eq!(spec.shared.unwrap().delta.apply(text.as_bytes()).unwrap(), *job.scenario);
+        }
     }
 }

@@ -10,7 +10,9 @@ pub(super) const SCENARIO: &str = r#"schemes = ["dcqcn"]
 topology = { kind = "clos", hosts_per_leaf = 8, leaves = 4, spines = 4 }
 background = [{ hosts = "all", bytes = "1MiB", load = 0.5, duration = "60ms" }]
 "#;
-pub(super) const RUN: &str = "run sampled.toml --engine sampled --coverage 100%";
+/// Under the profile `ideal`, the run would be unsure, and a packet run would take its place.
+pub(super) const RUN: &str =
+    "run sampled.toml --engine sampled --coverage 100% --set max_exact_work=0";
 
 #[test]
 fn a_sampled_run_has_the_result_of_one_machine_although_its_helpers_are_killed_or_stopped() {
