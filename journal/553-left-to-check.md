@@ -1,20 +1,51 @@
-# What the fixes after c35146c9 left to check
+# What is left to check
 
 These have no script in `known-issues/` yet. The pages from 700 on also say which leads and admitted limits were not tried.
 
-## New tests that a review found too loose
+## After the fixes since 265ee6e6
+
+### Tests that changed, and have had no second reader
+
+- `packets_contradict_no_sure_mark_under_drawn_settings_and_faults` demanded that a third of the marks are decided. That is now an expected failure, with a floor of a tenth ([journal 1733](1733-what-sure-marks-cost.md)).
+- Tests of estimates whose behaviour is gone were rewritten: `unequal_paths.rs`, and one each in `exact.rs` and `engines.rs`. Two in `gaps.rs` and two in `full_coverage.rs` have other inputs.
+- `a_sampled_run_is_repeated_with_the_windows_that_all_its_requirements_chose` probably passes only because its run now becomes a packet run.
+- Two tests of `compare` name `--scheme`. Two new tests of memory had their limits raised, the export's from 80 to 120 MB.
+- `a_replacement_delivers_nothing_again…` reads only the record that withholds the duplicates.
+
+### Not measured
+
+- Estimates on `hall-16k`, on the hall with faults, and in the campaign of 2,000 halls. The widths of full coverage are those of the earlier model. The Kestrel study was not made again, and its two rows with credits may have moved.
+- What the checks of physics, the limit on memory and the new worker cost in time.
+- A real memory cgroup, a kill by the kernel for memory, 1,000 workers, and a live fabric of 2,048 hosts.
+
+### Read or seen, without a script
+
+- Under HPCC the background's `slowdown_p99` is estimated about four times too high in halls 3, 8 and 19, and five small scenarios miss their intervals by 4% to 15%.
+- The tuner uses a Hopper's limits wherever there is no scale-up domain. NVIDIA's switches without a preset are exported in Broadcom's form.
+- An incast that starts in batches of eight or more is reported as several. A `bit_errors` fault that never begins changes a run with selective repeat, which may skew the control of `[failures]`. NSCC's stamps may wrap with hops of 900 ms.
+- Under `drop` or `forward`, a brief storm on a ring that is just locking gives no report of a deadlock. `best_possible` leaves out PCIe and `nic.efficiency` on a host's way out.
+- The cuts of `advise --survive link` are a sample. Brute force was run only on two tiers, and went up to 10% beyond a confirmed figure.
+- A report holds about 550 bytes for each QP and 500 for each read. Many `[[reads]]` or `[switch.named]` tables are slow ([journal 1891](1891-one-limit-on-memory.md)).
+- Python's `open` of a fetched sweep or of a folder of `compare` gives only some runs. A plug-in may get an extra `on_rtt`, and `conformance` calls `on_trim` with `is_trimmed` false. `runs list --limit 0` lists one run.
+- A cluster of c35146c9 without results needs `init --force`. `cluster setup` on a full disk cannot be repeated. `make_room` measures only the store's disk. `change-token` exits with 0 while a paused server has the earlier token.
+- During an upgrade, `status` may say for ever that a server is still copying, if a file is lost or its disk is full. In the queue's simulation, seed 584 is 13.9 core-seconds from equal shares where 12 are allowed, and later seeds were not run.
+- In a live fabric, a slow receiver's answer to a query gets no `Storing`, an incomplete answer removes the marker of `live gone`, and `has_other_machine` stays true after one joint record.
+
+## After the fixes since c35146c9
+
+### New tests that a review found too loose
 
 - `a_job_fails_as_in_a_measuring_run` compares only `failed_ns`. It should compare rows by id, without the two times that an emptied disk loses. Ten rows had other ids at the same positions, which may be only their order.
 - `the_rest_of_a_message…` went from 10% to 15%, and `a_part_of_a_collective…` no longer compares with packets.
 - The two tests of an empty first server have had no second reader.
 - `a_sampled_run_is_not_failed_for_memory_that_it_has_freed` failed every time under the profile `ideal`, which sends other traffic. It now names the profile that its limit was measured under. The peak under `ideal` was not measured.
 
-## Estimates that are unsure, but not right
+### Estimates that are unsure, but not right
 
 Over 20 figures are still wrong, and their marks are unsure. [Journal 600](600-making-estimates-right.md) and journals 720 and 721 list them. A tree beside a checkpoint, and collectives with slow receivers, are worse than at c35146c9.
 Runs of over 100 GB keep shortcuts that smaller runs have lost, and the campaigns seldom try them. With `until`, a sampled run's status is the fluid model's.
 
-## From reasoning only
+### From reasoning only
 
 - Two ledgers at once can each commit a run (K37). After a restore, each history denies the other's results until a hand-over ends.
 - After a rollback with memory, a deletion cannot be checked against a server that `--trust-this-disk` left out.
@@ -24,7 +55,7 @@ Runs of over 100 GB keep shortcuts that smaller runs have lost, and the campaign
 - An upgrade of a live fabric can strand a journal's copy on a third machine. A client that is given only an address sends the token.
 - `-e "NCCL_ALGO=ring; allreduce:tree"` is cut at its space.
 
-## Seen, without a script
+### Seen, without a script
 
 - Sixteen split runs that were too large took 349 s to fail, where they had taken 107 s.
 - Once each: with a server down, one unknown id made `runs fetch` fetch nothing, and a sweep that was repeated just after its bundle was damaged did not make it again.
@@ -35,7 +66,7 @@ Runs of over 100 GB keep shortcuts that smaller runs have lost, and the campaign
 - At a load of about 340, work once resumed [18.7 s after](1600-the-last-check-from-outside.md) the leader of a team's etcd was cut off, where 15 s are promised. It was not traced, and has no script.
 - Ten targets for files, and all those for sockets, have not been fuzzed since before 578639dc.
 
-## Where the outside checks are out of date
+### Where the outside checks are out of date
 
 - The part `team` calls P6.16 and P6.28 broken if it cancels a sweep that has ended, which now changes nothing.
 - The packet campaign's exposed communication counts sends that nobody waits for. [Journal 770](770-leads-on-gates-and-bills.md) has the comparison.

@@ -467,7 +467,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - 277 [Earlier benchmarks of the pinned scenario and of the cluster](277-earlier-benchmarks.md)
 - 551 [Room for the tests](551-room-for-the-tests.md)
 - 552 [What the fixes after c35146c9 cost](552-what-the-fixes-cost.md)
-- 553 [What the fixes after c35146c9 left to check](553-left-to-check.md)
+- 553 [What is left to check](553-left-to-check.md)
 - 670 [Fuzzing again: the new readers held, and three forged run folders did not](670-fuzzing-again.md)
 - 900 [CI in 12 minutes: stages side by side, and a process for each test](900-ci-side-by-side.md)
 - 901 [The release build takes 24.5 CPU-minutes, and misses the goal of 15](901-the-release-builds-cpu-time.md)
