@@ -9,6 +9,8 @@ These have no script in `known-issues/` yet. The pages from 700 on also say whic
 - `packets_contradict_no_sure_mark_under_drawn_settings_and_faults` demanded that a third of the marks are decided. That is now an expected failure, with a floor of a tenth ([journal 1733](1733-what-sure-marks-cost.md)).
 - Tests of estimates whose behaviour is gone were rewritten: `unequal_paths.rs`, and one each in `exact.rs` and `engines.rs`. Two in `gaps.rs` and two in `full_coverage.rs` have other inputs.
 - `a_sampled_run_is_repeated_with_the_windows_that_all_its_requirements_chose` probably passes only because its run now becomes a packet run.
+- Seven tests that need a sure estimate no longer run under the profile `ideal`, which validation has not had. The test of windows on other workers sets `max_exact_work` to 0 for that reason.
+- `begin_busy_run` lists the workers and the checkpoints before it starts its run. At a load of 350, one run had ended before the test began to wait for a further checkpoint.
 - Two tests of `compare` name `--scheme`. Two new tests of memory had their limits raised, the export's from 80 to 120 MB.
 - `a_replacement_delivers_nothing_again…` reads only the record that withholds the duplicates.
 

@@ -290,7 +290,7 @@ fn an_incast_is_not_excused_by_a_pause_that_its_queue_only_took_over() {
 
 /// What `explain` prints for a run of `scenario` with all its rows, and for a condensed one.
 fn explained_whole_and_condensed(scenario: &str) -> [String; 2] {
-    let test_dir = TestDir::with_scenario(scenario);
+    let test_dir = TestDir::on_default_hardware(scenario);
     [1_000_000, 1000].map(|rows| {
         test_dir
             .call(&format!("run scenario.toml --set records.max_slice_rows={rows} --out {rows}"))

@@ -30,7 +30,7 @@ fn a_packet_run_says_that_it_is_one() {
 
 #[test]
 fn a_fluid_run_is_an_estimate_and_claims_no_promise() {
-    let test_dir = TestDir::with_scenario(SCENARIO);
+    let test_dir = TestDir::on_default_hardware(SCENARIO);
     let ended = test_dir.call("run scenario.toml --engine fluid --out o").exits(0);
     ended.prints("estimates of the fluid engine");
     let summary = test_dir.run_folder("o", "dcqcn", 1).summary();
@@ -47,7 +47,7 @@ fn a_fluid_run_is_an_estimate_and_claims_no_promise() {
 
 #[test]
 fn a_sampled_run_claims_the_promises_only_for_its_windows() {
-    let test_dir = TestDir::with_scenario(SCENARIO);
+    let test_dir = TestDir::on_default_hardware(SCENARIO);
     test_dir
         .call("run scenario.toml --coverage 30% --set requirements.read_p50=any --out o")
         .exits(0)
@@ -152,7 +152,7 @@ fn the_export_of_a_fluid_run_says_that_its_slices_have_no_rows() {
 
 #[test]
 fn the_verdict_names_the_setting_that_makes_an_estimate_unsure() {
-    let test_dir = TestDir::with_scenario(SCENARIO);
+    let test_dir = TestDir::on_default_hardware(SCENARIO);
     let flags = "--coverage 30% --set nic.repace=false --set max_exact_work=0";
     let ended = test_dir.call(&format!("run scenario.toml {flags} --out o")).exits(0);
     ended.prints("nic.repace`").prints("--engine packet");
@@ -199,7 +199,7 @@ fn an_estimate_has_no_counters_to_export() {
 
 #[test]
 fn an_estimate_that_may_deadlock_or_outlast_the_bound_passes_no_gate() {
-    let test_dir = TestDir::with_scenario(
+    let test_dir = TestDir::on_default_hardware(
         "schemes = ['dcqcn']
          topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 2, spines = 2 }
          reads = [{ clients = '0', servers = '8-15', bytes = '2MiB' }]
@@ -229,4 +229,12 @@ fn a_drawn_fault_that_the_fluid_engine_lacks_is_refused_before_any_run() {
         .exits(2)
         .complains("does not model");
     assert!(!test_dir.path("o").exists());
+}
+
+#[test]
+fn no_estimate_is_sure_under_a_profile_that_validation_has_not_had() {
+    let test_dir = TestDir::with_scenario(SCENARIO);
+    let ended = test_dir.call("run scenario.toml --profile ideal --engine fluid --out o").exits(0);
+    ended.prints("validated");
+    assert_eq!(judged(&test_dir, "read_p99"), ["unsure", "fluid"]);
 }

@@ -114,6 +114,14 @@ impl TestDir {
         test_dir
     }
 
+    /// As [`Self::with_scenario`], but without this test program's profile. Under `ideal`, collectives have no
+    /// slices, and no estimate is sure.
+    pub fn on_default_hardware(scenario: &str) -> Self {
+        let test_dir = Self::new();
+        fs::write(test_dir.path("scenario.toml"), scenario).unwrap();
+        test_dir
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.0.path().join(name)
     }

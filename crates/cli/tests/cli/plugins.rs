@@ -249,7 +249,8 @@ fn the_fluid_engine_gives_each_of_a_laws_packets_its_own_time_and_its_own_probe(
 
 #[test]
 fn no_estimate_of_a_law_is_sure() {
-    let test_dir = TestDir::with_scenario(&format!("{INCAST}[requirements]\nread_p99 = \"1s\"\n"));
+    let test_dir =
+        TestDir::on_default_hardware(&format!("{INCAST}[requirements]\nread_p99 = \"1s\"\n"));
     build_mine(&test_dir, "void on_cnp(QP) { qp->window = 4096; }");
     let verdict = json_of(
         test_dir

@@ -222,7 +222,7 @@ fn a_short_run_prices_rare_timeouts_as_a_long_run_meets_them() {
 #[test]
 fn an_estimate_puts_no_price_on_a_flap_whose_timeout_it_cannot_show() {
     let scenario = with_one_rate("kind = 'link_down'").replace("host_links", "switch_links");
-    let test_dir = TestDir::with_scenario(&scenario);
+    let test_dir = TestDir::on_default_hardware(&scenario);
     let command = "run scenario.toml --set failures.rates.0.for=1ms --coverage 10% --out o";
     test_dir.call(command).exits(0).prints("timeouts");
     assert_eq!(gpu_hours(&test_dir), None);

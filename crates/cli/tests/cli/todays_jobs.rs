@@ -81,7 +81,7 @@ fn nvls_reaches_the_published_bus_bandwidth_on_gpus_that_have_it() {
 /// DeepSeek's paper on its hardware (ISCA 2025) gives 70,272 B of cache for each token.
 #[test]
 fn a_cache_has_its_published_size_and_slows_the_tokens_that_it_meets() {
-    let test_dir = TestDir::with_scenario(
+    let test_dir = TestDir::on_default_hardware(
         "schemes = ['pfc-only']\ntopology = { kind = 'star', hosts = 6, rate = '400Gbps' }
          requirements = { inference.iteration_p99 = 'under 1us', inference-kv.read_p99 = 'under 1s' }
          [[inference]]\nprefill = 2\ndecode = 4\nmodel.name = 'deepseek-v3'

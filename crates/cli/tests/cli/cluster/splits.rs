@@ -28,12 +28,14 @@ struct UnderWay {
 impl Cluster {
     fn begin_busy_run(&self, flags: &str) -> UnderWay {
         self.test_dir.write("scenario.toml", BUSY);
+        // The run is short, so as little as possible is asked once it has begun.
+        let (workers, before) = (self.status().workers, self.checkpoint_lists());
         let command =
             self.start(&format!("run scenario.toml --out o --checkpoint-every 0s {flags}"));
         let run = self.run_where("an attempt", |run| !run.attempts.is_empty());
         let (leader, others): (Vec<_>, Vec<_>) =
-            self.status().workers.into_iter().partition(|it| it.name == run.attempts[0].worker);
-        self.wait_for_a_checkpoint();
+            workers.into_iter().partition(|it| it.name == run.attempts[0].worker);
+        self.wait_for_a_checkpoint_since(&before);
         UnderWay {
             command,
             leader: leader[0].pid,
@@ -50,14 +52,18 @@ impl Cluster {
         folders.collect()
     }
 
-    /// Waits until two servers have one that they did not have before.
+    fn checkpoint_lists(&self) -> Vec<Vec<u8>> {
+        let folders = self.checkpoint_folders().into_iter();
+        folders.filter_map(|folder| fs::read(folder.join("latest")).ok()).collect()
+    }
+
     fn wait_for_a_checkpoint(&self) {
-        let lists = || {
-            let folders = self.checkpoint_folders().into_iter();
-            Vec::from_iter(folders.filter_map(|folder| fs::read(folder.join("latest")).ok()))
-        };
-        let before = lists();
-        let news = || lists().iter().filter(|list| !before.contains(list)).count();
+        self.wait_for_a_checkpoint_since(&self.checkpoint_lists());
+    }
+
+    /// Waits until two servers have one that they did not have `before`.
+    fn wait_for_a_checkpoint_since(&self, before: &[Vec<u8>]) {
+        let news = || self.checkpoint_lists().iter().filter(|list| !before.contains(list)).count();
         wait_for("a checkpoint", || (news() >= 2).then_some(()));
     }
 
