@@ -179,6 +179,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1542 [What is left between Kestrel and its goals](1542-what-is-left-on-kestrel.md)
 - 1571 [Beside Days 2.0](1571-beside-days.md)
 - 1601 [The round against the release](1601-the-round-against-the-release.md)
+- 1890 [Reading what was written](1890-reading-what-was-written.md)
+- 1891 [One limit on memory, and a watch on it](1891-one-limit-on-memory.md)
 
 ## The fluid and sampled engines
 
@@ -260,6 +262,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1730 [The fluid model checks physics](1730-checks-of-physics.md)
 - 1731 [An interval that may miss one time in twenty decides nothing](1731-no-narrow-widths.md)
 - 1732 [What was never validated is unsure](1732-what-was-never-validated.md)
+- 1733 [What sure marks cost, and what is left to measure](1733-what-sure-marks-cost.md)
 
 ## Metrics, verdicts, causes and pages
 

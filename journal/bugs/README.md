@@ -192,6 +192,20 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A sprayed run that fitted was refused for its memory](sprayed-run-that-fits-is-refused-for-memory.md)
 - [An earlier run of NSCC with trimming repeated as another run](earlier-nscc-run-repeats-without-its-trigger.md)
 - [Runs that waited for memory kept their cores](runs-that-wait-for-memory-keep-their-cores.md)
+- [A window from the start kept every message inside a domain](a-window-from-the-start-takes-fifty-times-the-memory.md)
+- [A condensed run with a QP for each message kept a kilobyte for each slice](condensed-run-keeps-a-kilobyte-for-every-slice-under-per-message-qps.md)
+- [Three exports held every row in memory](export-of-hpcc-fct-holds-every-message-and-aborts.md)
+- [The export of nccl-tests took quadratic time in a job's iterations](export-of-nccl-tests-takes-quadratic-time-in-a-jobs-iterations.md)
+- [A run that delivered over 36 PB could not be read](finished-run-of-over-36-petabytes-cannot-be-read.md)
+- [A long scenario made its own run unreadable](large-scenario-makes-its-own-run-unreadable.md)
+- [A run with many reads was aborted in its report](many-reads-take-four-times-the-memory-that-was-checked.md)
+- [The report took quadratic time in the reads that overlap](overlapping-reads-take-quadratic-time.md)
+- [The simulation took quadratic time in the writes under way](overlapping-writes-take-quadratic-time.md)
+- [Reads that started together passed the check of memory, and aborted the run](reads-that-wait-in-nics-take-memory-that-nobody-counts.md)
+- [A run with millions of messages was refused, though it fitted](run-with-many-messages-is-refused-though-it-fits.md)
+- [A sampled run on a large fabric took five times its estimate](sampled-run-on-a-large-fabric-takes-five-times-its-estimate.md)
+- [A report ignored `FABRIC_BENCH_MEMORY`](sampled-run-that-goes-on-with-packets-overruns-the-memory-setting.md)
+- [A run with `until` was refused for the memory of its whole load](short-run-with-until-is-refused-for-the-memory-of-the-whole-load.md)
 
 ## The fluid and sampled engines
 
@@ -1110,6 +1124,9 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A stopped sampled run began its windows, and waited for them](stopped-sampled-run-begins-windows-and-waits-for-them.md)
 - [Stopping a follower counted as a lost worker](stopping-a-follower-counts-as-a-lost-worker.md)
 - [A worker that knew only a full server held its runs](worker-that-knows-only-a-full-server-holds-its-runs.md)
+- [A refused resume of designs moved the first design's runs](refused-resume-of-designs-takes-the-first-designs-runs-apart.md)
+- [A repeated fetch overwrote a changed table of a result without tables](repeated-fetch-overwrites-a-changed-table-of-a-metrics-only-result.md)
+- [An upgrade made every server hold a large scenario once for each run](upgrade-makes-every-server-hold-a-large-scenario-once-for-each-run.md)
 
 ## The live fabric
 

@@ -98,7 +98,11 @@ impl DocaRtt {
 
     /// Returns the parameters, with their values, that make every answer cut the rate on an empty path. A probe
     /// takes `rtt` there, and the QP has been told `base_rtt`.
-    pub(crate) fn keys_too_low_for(&self, rtt: Duration, base_rtt: Duration) -> Vec<(&'static str, Duration)> {
+    pub(crate) fn keys_too_low_for(
+        &self,
+        rtt: Duration,
+        base_rtt: Duration,
+    ) -> Vec<(&'static str, Duration)> {
         let initial = self.initial_min_rtt(base_rtt);
         let keys = [
             (rtt >= self.max_rtt).then_some(("max_rtt", self.max_rtt)),
