@@ -19,6 +19,8 @@ One difference remains. A computation that would reach into a crash from which i
 
 The second simulation begins afresh for each cycle that follows another fault. Those repeats have a limit of their own, which is the copies': four times the run and 100 million transmissions. A large run with harmless cycles after more than about eight different faults can therefore end with an `untested_cycle`.
 
+That proved too costly for small runs too. [1793](1793-one-repeat-for-many-faults.md) keeps the new start for only a few kinds of fault.
+
 ## Deadlocks that the watchdog makes
 
 The lossless watchdog's releases let more packets in, and can close a cycle. A scheme should not fail for a watchdog that no switch has. So if a release came before the first deadlock, one more copy runs from the start with the faults so far and a watchdog that only probes. The deadlock stands if that locks too.

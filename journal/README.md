@@ -97,6 +97,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1790 [1790: One source of what links and hosts can carry](1790-one-source-of-what-links-and-hosts-carry.md)
 - 1791 [1791: The copies that test a cycle are built from the faults so far](1791-copies-from-the-faults-so-far.md)
 - 1792 [1792: SONiC's watchdog differs by chip](1792-sonics-watchdog-by-chip.md)
+- 1793 [1793: One repeat of a run serves the cycles after many faults](1793-one-repeat-for-many-faults.md)
 
 ## The packet engine, commands and run folders
 

@@ -110,6 +110,11 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A switch with fewer cables than slices was exported with part of its shared headroom](export-gives-a-switch-part-of-its-shared-headroom.md)
 - [A live host hung up on its healthy switch when every cable was long](live-host-hangs-up-on-a-long-cable.md)
 - [A server that lacks a cable was exported with its later NICs shifted](server-without-one-cable-is-exported-with-its-nics-shifted.md)
+- [`doca-rtt` was said to collapse for a slow host that received nothing](doca-rtt-is-said-to-collapse-for-a-slow-host-that-receives-nothing.md)
+- [`doca-rtt` still collapsed in silence if `nic.base_rtt` was set](doca-rtt-still-collapses-in-silence-if-base-rtt-is-set.md)
+- [A host that was lost for good skipped its computation, and its job succeeded](host-that-is-lost-for-good-skips-its-computation-and-the-job-succeeds.md)
+- [Small faults used up the test of cycles, and turned a pass into `unsure`](small-faults-use-up-the-test-of-cycles-and-turn-a-pass-into-unsure.md)
+- [`until` let a schedule compute on, and called the run finished](until-lets-a-schedule-compute-on-and-calls-it-finished.md)
 
 ## The packet engine, commands and run folders
 

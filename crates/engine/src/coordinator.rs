@@ -128,9 +128,10 @@ fn has_load_ended(
         return Ok(progress.busy_hosts == 0);
     }
     let is_done = |snapshot: &Snapshot| {
-        let mut out = Outbox::default();
-        snapshot.decode().0.finish(fabric, now, &mut out);
-        !lists_unfinished_work(&out.records)
+        let (node, mut out) = (snapshot.decode().0, Outbox::default());
+        let has_timed_steps = node.has_timed_steps();
+        node.finish(fabric, now, &mut out);
+        !has_timed_steps && !lists_unfinished_work(&out.records)
     };
     Ok(executor.save()?.iter().filter(|it| fabric.topology.is_host(it.node)).all(is_done))
 }

@@ -48,6 +48,12 @@ pub trait NetworkModel {
     /// Returns how far the load has got.
     fn progress(&self) -> ProgressCounters;
 
+    /// Returns whether any host [has steps left that take time](fabric_model::workload::Workload::has_timed_steps).
+    /// This matters only if [`Self::progress`] counts busy hosts.
+    fn has_timed_steps(&self) -> bool {
+        false
+    }
+
     /// Returns the share of the simulation's time that is behind it, from 0 to 1.
     fn share_done(&self) -> f64;
 
@@ -170,9 +176,11 @@ impl ModelRun<'_> {
             }
             let (progress, now, mut records) = (model.progress(), model.now(), Vec::new());
             batcher.checkpointer = None;
+            let has_timed_steps = model.has_timed_steps();
             model.finish(&mut records);
             let is_stopped = now >= self.experiment.fabric.settings.stop_time();
             let awaits_only_news = is_stopped
+                && !has_timed_steps
                 && progress.waiting_hosts == progress.busy_hosts
                 && !crate::control::stop_rule::lists_unfinished_work(&records);
             if is_stopped {

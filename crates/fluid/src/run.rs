@@ -286,6 +286,12 @@ impl<'a> Fluid<'a> {
         hosts.map(of_host).sum::<ProgressCounters>() + of_network
     }
 
+    /// Returns whether any host has a step of a flow file left that takes time.
+    pub fn has_timed_steps(&self) -> bool {
+        let mut hosts = self.state.domains.iter().flat_map(|domain| &domain.hosts);
+        hosts.any(|host| host.runner.workload().has_timed_steps())
+    }
+
     /// Returns how many queues are paused now.
     pub fn paused_queues(&self) -> u64 {
         self.state.busy_links.iter().map(BusyLink::pauses).sum()

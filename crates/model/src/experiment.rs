@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::compatibility;
 use crate::ecn::EcnTable;
-use crate::fabric::Fabric;
+use crate::fabric::{Fabric, ProbedPaths};
 use crate::ids::NodeId;
 use crate::invalid::{Invalid, require};
 use crate::latency::Latency;
@@ -65,7 +65,7 @@ impl Experiment {
     pub fn with_cache(
         topology: Topology,
         settings: Settings,
-        scheme: AnyScheme,
+        mut scheme: AnyScheme,
         traffic: Traffic,
         seed: u64,
         paths: &PathCache,
@@ -85,6 +85,12 @@ impl Experiment {
             settings.nic.base_rtt_per_qp.then(|| round_trips.leaf_distances(paths));
         let used = round_trips.used_by(&traffic, leaf_distances.as_ref());
         let UnloadedPaths { base_rtt, has_link_loss } = round_trips.of(used);
+        let mut probed_paths = None;
+        if let AnyScheme::DocaRtt(law) = &mut scheme {
+            let round_trip = Latency::new(&settings).round_trip(used.round_trip);
+            law.allow_for(round_trip, base_rtt);
+            probed_paths = Some(ProbedPaths::of(&traffic, &topology, round_trip));
+        }
         let needs = scheme.needs(base_rtt);
         let in_packets = |every: AckEvery| every.in_packets(sizes.payload + data_header);
         let ack_interval = in_packets(settings.nic.ack_every)
@@ -132,6 +138,7 @@ impl Experiment {
             has_link_loss,
             has_bit_errors: false,
             leaf_distances,
+            probed_paths,
             connected_pairs,
             has_dependencies: !steps.is_empty() || flows.totals().has_dependencies,
         };

@@ -3,7 +3,9 @@
 mod capacity;
 mod host_rates;
 mod in_force;
+mod later_faults;
 mod mixed_switches;
+mod probed_paths;
 mod slowest_link;
 
 use std::collections::BTreeSet;
@@ -12,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use host_rates::HostRates;
 pub use in_force::{InForce, PortGroup, describe_ecn};
+pub(crate) use probed_paths::ProbedPaths;
 pub use slowest_link::SlowestLink;
 
 use crate::ecn::EcnTable;
@@ -89,6 +92,8 @@ pub struct Fabric {
     pub(crate) has_bit_errors: bool,
     /// Present if each QP has a base RTT of its own.
     pub(crate) leaf_distances: Option<LeafDistances>,
+    /// Present under `doca-rtt`, whose parameters must suit the paths.
+    pub(crate) probed_paths: Option<ProbedPaths>,
     /// Whether any message or step of a flow file waits for another.
     pub has_dependencies: bool,
     /// Whether hosts record [`crate::record::Event::Posted`].
@@ -120,42 +125,6 @@ impl Fabric {
         self.has_bit_errors =
             faults.iter().any(|it| matches!(it.kind, FaultKind::BitErrors { .. }));
         self.faults = faults;
-    }
-
-    /// Puts off for ever the faults that begin at `time` or later. They stay in the list, because a node's parts and
-    /// random streams depend on which faults it is to have. So the run is the same until `time`, except for a
-    /// computation that would have reached into such a fault.
-    pub fn put_off_faults_from(&mut self, time: Time) {
-        for fault in self.faults.iter_mut().filter(|it| it.from >= time) {
-            (fault.from, fault.until) = (Time::NEVER, Time::NEVER);
-        }
-    }
-
-    /// Says which parameter of the scheme is out of its range on this fabric, so that senders collapse even on an
-    /// empty path. The scheme has this `label`.
-    pub fn parameter_out_of_range(&self, label: &str) -> Option<String> {
-        let AnyScheme::DocaRtt(law) = &self.scheme else { return None };
-        let on_links = self.base_rtt.min(self.longest_round_trip());
-        // A probe follows a data packet, and so waits while a slow receiver takes that in.
-        let in_host = self.least_receive_rate_of_all().map_or(Duration::ZERO, |rate| {
-            self.settings.packet.time_on_link(self.full_frame(), rate.byte_time())
-        });
-        let rtt = on_links + in_host;
-        let keys = law.keys_too_low_for(rtt, on_links);
-        let listed = |words: &dyn Fn(&(&str, Duration)) -> String| {
-            Vec::from_iter(keys.iter().map(words)).join(" and ")
-        };
-        let place = if in_host > on_links { " to a slow receiver" } else { "" };
-        (!keys.is_empty()).then(|| {
-            format!(
-                "{} {} too low, so senders on the slowest path fall to their lowest rate. An unloaded round \
-                 trip{place} takes up to {}, so raise {}",
-                listed(&|(key, value)| format!("`{key}` ({value})")),
-                if keys.len() > 1 { "are" } else { "is" },
-                Duration::from_micros(rtt.as_nanos().div_ceil(1000)),
-                listed(&|(key, _)| format!("`scheme.{label}.{key}`")),
-            )
-        })
     }
 
     /// Returns the hardware that the scheme and the settings need, and what of that the switch

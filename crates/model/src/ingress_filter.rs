@@ -29,6 +29,11 @@ impl IngressFilter {
         (tapped.is_some() || errors.is_some()).then_some(Self { tapped, errors })
     }
 
+    /// See [`crate::Node::adopt_faults`].
+    pub fn adopt_faults(&mut self, node: NodeId, fabric: &Fabric) {
+        self.errors.iter_mut().for_each(|errors| errors.adopt_faults(node, fabric));
+    }
+
     /// Returns whether the link has corrupted `arrival`. A capture records the frame either way.
     pub fn should_drop(&mut self, arrival: &Arrival, cx: &mut Context<'_>) -> bool {
         if self.tapped == Some(arrival.port)

@@ -36,6 +36,11 @@ impl LinkErrors {
         })
     }
 
+    /// Takes up the faults of `fabric`, and keeps its place in its random stream.
+    pub fn adopt_faults(&mut self, node: NodeId, fabric: &Fabric) {
+        self.faults = Self::of(node, fabric).map(|it| it.faults).unwrap_or_default();
+    }
+
     /// Decides whether `arrival` was corrupted, and if so records the drop. Only packets are ever
     /// lost, and never PFC or control frames.
     pub fn should_drop(&mut self, arrival: &Arrival, cx: &mut Context<'_>) -> bool {

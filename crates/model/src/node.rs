@@ -13,7 +13,7 @@ pub use host_loop::ComingRun;
 use crate::context::{Context, Outbox};
 use crate::device::{Device, ProgressCounters};
 use crate::fabric::Fabric;
-use crate::fault::FaultEvent;
+use crate::fault::{self, FaultEvent};
 use crate::host::Host;
 use crate::ids::{MessageId, NodeId};
 use crate::ingress_filter::IngressFilter;
@@ -197,6 +197,21 @@ impl Node {
         self.edit_faults(|changes| changes.add(at, change));
     }
 
+    /// Goes on from `now` with the faults of `fabric`, which has [put off](Fabric::put_off_faults_from) some of those
+    /// that this node was built with. None of those may have been
+    /// [foreseen](crate::Experiment::when_faults_are_foreseen) before `now`.
+    pub fn adopt_faults(&mut self, fabric: &Fabric, now: Time) {
+        match &mut self.device {
+            AnyDevice::Host(host) => host.nic.adopt_rates(fabric, self.id),
+            AnyDevice::Switch(switch) => switch.adopt_rates(fabric, self.id),
+            AnyDevice::Idle => return,
+        }
+        self.filter.iter_mut().for_each(|filter| filter.adopt_faults(self.id, fabric));
+        let mut remaining = fault::changes(&fabric.faults, self.id, &fabric.topology);
+        remaining.cancel(|at, _| at < now);
+        self.edit_faults(|changes| *changes = remaining);
+    }
+
     fn edit_faults(&mut self, edit: impl FnOnce(&mut TimerQueue<FaultEvent>)) {
         match &mut self.device {
             AnyDevice::Host(host) => host.edit_faults(edit),
@@ -221,6 +236,11 @@ impl Node {
             AnyDevice::Switch(switch) => switch.progress(fabric),
             AnyDevice::Idle => ProgressCounters::default(),
         }
+    }
+
+    /// See [`Workload::has_timed_steps`].
+    pub fn has_timed_steps(&self) -> bool {
+        matches!(&self.device, AnyDevice::Host(host) if host.runner.workload().has_timed_steps())
     }
 
     /// Returns the pauses that this node's ports are obeying, none of which has a record yet.

@@ -109,18 +109,11 @@ impl RoundTrips<'_> {
 
     fn of_load(self, load: &Load, distances: &LeafDistances) -> Option<PathLength> {
         let hosts = &load.hosts[..];
-        let to = |receivers: &[NodeId]| self.among(hosts, receivers, distances);
         match &load.kind {
-            LoadKind::Collective(_) => to(hosts),
-            LoadKind::Job(job) => {
-                to(hosts).into_iter().chain(to(&job.storage().hosts)).reduce(PathLength::union)
-            }
-            LoadKind::Reads(plan) => to(&Vec::from_iter(plan.reads.iter().map(|it| it.client))),
-            LoadKind::Writes(plan) => to(&plan.storage.hosts),
             LoadKind::Background(plan) if plan.in_pairs => (hosts.chunks_exact(2))
                 .filter_map(|pair| self.used_between((pair[0], pair[1]), distances))
                 .reduce(PathLength::union),
-            LoadKind::Background(_) => to(hosts),
+            _ => self.among(hosts, &load.receivers(), distances),
         }
     }
 

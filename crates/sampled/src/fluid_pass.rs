@@ -218,6 +218,10 @@ impl NetworkModel for FluidPass<'_, '_> {
         self.fluid().progress()
     }
 
+    fn has_timed_steps(&self) -> bool {
+        self.fluid().has_timed_steps()
+    }
+
     fn share_done(&self) -> f64 {
         let done = self.effort.share_done(self.progress());
         self.sampler.cores.set_progress(done);

@@ -83,3 +83,23 @@ fn a_run_that_is_stopped_just_after_a_failure_counts_what_relays_have_yet_to_hea
         }
     }
 }
+
+#[test]
+fn a_schedule_that_has_yet_to_compute_is_stopped_although_its_hosts_only_await_news() {
+    let test_dir = TestDir::with_scenario(
+        "topology = { kind = 'star', hosts = 4 }
+        flows = [{ file = 'work.goal' }]
+        dependencies = { receiver_learns = 'at-ack', out_of_band_delay = '100us' }",
+    );
+    for (work, computes) in [("work: calc 50000000\nwork requires got\n", true), ("", false)] {
+        let receiver = format!("rank 1 {{\ngot: recv 4096b from 0\n{work}}}\n");
+        test_dir
+            .write("work.goal", format!("num_ranks 2\nrank 0 {{\nsend 4096b to 1\n}}\n{receiver}"));
+        for engine in ["", "--set engine=fluid"] {
+            let stopped = summary(&test_dir, "dcqcn", &format!("{engine} --until 50us"));
+            assert_eq!(stopped["reason"] == "time_limit", computes, "{engine}");
+            assert_eq!(stopped["status"] == "finished", !computes, "{engine}");
+            assert!(!computes || stopped["simulated_time_ns"] == 50_000, "{engine}");
+        }
+    }
+}

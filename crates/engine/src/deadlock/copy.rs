@@ -52,7 +52,7 @@ pub(super) struct Copier<'a> {
 
 impl Copier<'_> {
     /// Continues the nodes whose `snapshots` were taken at the start of this `span`, until the outcome is known or
-    /// the work of all copies exceeds `max_work`. Their `fabric` has no fault that begins later.
+    /// the work of all copies exceeds `max_work`. They go on with the faults of `fabric`, none of which begins later.
     pub fn continue_from(
         &mut self,
         snapshots: Vec<Snapshot>,
@@ -61,7 +61,7 @@ impl Copier<'_> {
         max_work: Work,
     ) -> Result<Outcome, Error> {
         let fabric = passive(fabric);
-        let (states, transmissions) = self.restore(snapshots, &fabric);
+        let (states, transmissions) = self.restore(snapshots, &fabric, span.start);
         let course = Course { start: span.start, end: span.end, has_new_faults: false };
         self.run(&fabric, states, course, transmissions, max_work)
     }
@@ -113,11 +113,13 @@ impl Copier<'_> {
         &mut self,
         mut snapshots: Vec<Snapshot>,
         fabric: &Fabric,
+        start: Time,
     ) -> (Vec<InitialState>, u64) {
         snapshots.sort_by_key(|snapshot| snapshot.node);
         let mut transmissions = 0;
         let states = snapshots.iter().map(|snapshot| {
-            let (node, arrivals) = snapshot.decode();
+            let (mut node, arrivals) = snapshot.decode();
+            node.adopt_faults(fabric, start);
             let progress = node.progress(fabric);
             transmissions += progress.transmissions;
             self.work.transmissions += fabric.topology.ports(node.id()).len() as u64

@@ -6,9 +6,9 @@
 //! help. The cycle is a deadlock if the copy locks, and its `waits` then name the ports. The `work` of
 //! all copies is limited.
 //!
-//! A later fault could flush a locked queue or lock another, and many parts of a node know of their faults
-//! beforehand. So that second simulation has only the faults so far, and begins afresh for a cycle that comes after
-//! another fault.
+//! A later fault could flush a locked queue or lock another, so a copy's nodes are rid of those. That is not possible
+//! once a node has work under way that depends on the fault, such as a computation that it will interrupt. The second
+//! simulation lacks such a fault from its start, and so begins afresh for a cycle that comes after it.
 //!
 //! The lossless watchdog's releases let more packets in, and may be what closes a cycle. No switch has that watchdog.
 //! So if it has released a peer before the first deadlock, that counts only if the run also locks without its help.
@@ -25,6 +25,7 @@ mod cycles;
 mod waits;
 mod work;
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::Ordering;
@@ -87,22 +88,31 @@ impl DeadlockTest<'_> {
     pub fn judge(&self, interventions: &Interventions) -> Result<Reports, Error> {
         let Some(first_at) = interventions.first_at else { return Ok(Vec::new()) };
         let states = |fabric: &Fabric| InitialState::of_all_nodes_in(self.experiment, fabric);
-        let mut found =
-            self.judge_cycles(Origin { at: Time::ZERO, states: &states }, interventions)?;
-        if found.iter().all(|(incident, _)| *incident == Incident::SlowCycle) {
-            let fabric = &self.experiment.fabric;
-            self.on_barrier()?;
-            let (incident, waits) = match self.copier(&|| self.on_barrier()).repeat_unwatched(
-                states(fabric),
-                fabric,
-                self.work.limit_to_find(),
-            )? {
-                Outcome::Free => return Ok(found),
-                Outcome::Locked(waits) => (Incident::Deadlock, waits),
-                Outcome::Undecided(waits) => (Incident::UntestedCycle, waits),
-            };
-            found.extend(waits.averted_cycle(first_at).map(|cycle| (incident, cycle)));
+        let found = self.judge_cycles(Origin { at: Time::ZERO, states: &states }, interventions)?;
+        self.with_averted_deadlock(found, first_at)
+    }
+
+    /// Adds a report if the run locks without its watchdog, which first acted at `first_at`, and no deadlock has
+    /// been `found`. This copy has a limit of its own, so it is made even if the others have used theirs up.
+    fn with_averted_deadlock(&self, mut found: Reports, first_at: Time) -> Result<Reports, Error> {
+        let has = |wanted| found.iter().any(|(incident, _)| *incident == wanted);
+        if has(Incident::Deadlock) {
+            return Ok(found);
         }
+        let fabric = &self.experiment.fabric;
+        self.on_barrier()?;
+        let (incident, waits) = match self.copier(&|| self.on_barrier()).repeat_unwatched(
+            InitialState::of_all_nodes(self.experiment),
+            fabric,
+            self.work.limit_to_find(),
+        )? {
+            Outcome::Locked(waits) => (Incident::Deadlock, waits),
+            Outcome::Undecided(waits) if !has(Incident::UntestedCycle) => {
+                (Incident::UntestedCycle, waits)
+            }
+            Outcome::Free | Outcome::Undecided(_) => return Ok(found),
+        };
+        found.extend(waits.averted_cycle(first_at).map(|cycle| (incident, cycle)));
         Ok(found)
     }
 
@@ -118,6 +128,7 @@ impl DeadlockTest<'_> {
             test: self,
             origin,
             first_release: interventions.first_release,
+            foreseen: OnceCell::new(),
             copier: self.copier(&on_barrier),
             max_work: self.work.limit_to_find(),
             replayed: Work::default(),
@@ -128,7 +139,7 @@ impl DeadlockTest<'_> {
         };
         while search.next_cycle().is_some() {
             self.on_barrier()?;
-            search.judge_until_next_fault()?;
+            search.judge_until_foreseen_fault()?;
         }
         Ok(reports(search.cycles.into_iter().zip(search.findings)))
     }
@@ -157,6 +168,8 @@ struct Search<'a> {
     test: &'a DeadlockTest<'a>,
     origin: Origin<'a>,
     first_release: Option<Time>,
+    /// For each fault, when a node may first have work under way that depends on it.
+    foreseen: OnceCell<Vec<Time>>,
     copier: Copier<'a>,
     max_work: Work,
     /// The work of simulating the run again up to its cycles, and how much of that may precede another start.
@@ -180,20 +193,32 @@ impl Search<'_> {
         }
     }
 
-    /// Judges the next cycle, and all others that come before the next fault.
-    fn judge_until_next_fault(&mut self) -> Result<(), Error> {
+    /// Returns when the first fault begins that is still to come at `time`, and cannot then be taken away.
+    fn next_foreseen_fault(&self, time: Time) -> Time {
+        let experiment = self.test.experiment;
+        let foreseen = self.foreseen.get_or_init(|| experiment.when_faults_are_foreseen());
+        let faults = experiment.fabric.faults.iter().zip(foreseen);
+        let binding = faults.filter(|&(fault, &since)| since < time && time <= fault.from);
+        binding.map(|(fault, _)| fault.from).min().unwrap_or(Time::NEVER)
+    }
+
+    /// Simulates the run again, and judges the next cycle and all others for which that simulation can be copied.
+    fn judge_until_foreseen_fault(&mut self) -> Result<(), Error> {
         if !self.replayed.is_within(self.max_replayed) {
             self.give_up();
             return Ok(());
         }
         let mut fabric = self.test.experiment.fabric.clone();
-        let end = next_fault(&fabric, self.cycles[self.findings.len()].at);
+        let end = self.next_foreseen_fault(self.cycles[self.findings.len()].at);
         fabric.put_off_faults_from(end);
         let budget = ThreadBudget { threads: self.test.threads, ..ThreadBudget::default() };
         with_executor(&fabric, budget, (self.origin.states)(&fabric), |replay| {
             let (interval, earlier) = (barrier_interval(&fabric), self.replayed.transmissions);
             let mut next_event = self.origin.at;
-            while let Some(start) = self.next_cycle().filter(|&at| at <= end) {
+            while let Some(start) = self.next_cycle()
+                && start <= end
+                && end <= self.next_foreseen_fault(start)
+            {
                 while next_event < start {
                     self.test.on_barrier()?;
                     let until = next_event.next_multiple(interval).min(start);
@@ -203,7 +228,10 @@ impl Search<'_> {
                     self.replayed.transmissions = earlier + report.progress.transmissions;
                     self.replayed.barriers += 1;
                 }
-                self.judge_from(replay, &fabric, start..end)?;
+                let mut so_far = self.test.experiment.fabric.clone();
+                let span = start..next_fault(&so_far, start);
+                so_far.put_off_faults_from(span.end);
+                self.judge_from(replay, &so_far, span)?;
             }
             Ok(())
         })
@@ -212,7 +240,7 @@ impl Search<'_> {
     /// Continues a copy of `replay`, which has reached the next cycle at the start of this `span`.
     ///
     /// The copy shows what the run would have come to until its next fault, which ends the span. So it also answers
-    /// for the other cycles of that time, which follow from the watchdog's own actions.
+    /// for the other cycles of that time, which follow from the watchdog's own actions. It has the faults of `fabric`.
     fn judge_from(
         &mut self,
         replay: &mut dyn Executor,
@@ -276,4 +304,38 @@ fn reports(findings: impl Iterator<Item = (Cycle, Finding)>) -> Reports {
         }
     }
     reports
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicBool;
+
+    use fabric_model::ids::Priority;
+    use fabric_scenario::{Request, Scenario};
+
+    use super::*;
+
+    #[test]
+    fn a_deadlock_is_still_found_after_cycles_that_were_left_untested() {
+        let read = |src| format!("{{ servers = [{src}], clients = [{}], bytes = '4MB' }}", src % 4);
+        let text = format!(
+            "topology = {{ kind = 'clos', hosts_per_leaf = 4, leaves = 4, spines = 2, leaf_uplinks = 2 }}
+            schemes = ['pfc-only']
+            switch.xoff = '100kB'
+            routing.reconvergence = '1ms'
+            faults = [{{ kind = 'link_down', a = 16, b = 21, at = '10us' }}]
+            reads = [{}]",
+            Vec::from_iter((4..16).map(read)).join(", ")
+        );
+        let scenario = Scenario::load(&Request { text: Some(text), ..Request::default() }).unwrap();
+        let experiment = &scenario.build("pfc-only", 1).unwrap();
+        let control = &RunControl { on_progress: &|_| {}, should_stop: &AtomicBool::new(false) };
+        let test =
+            DeadlockTest { experiment, control, threads: 1, work: Work::default(), progress: 1.0 };
+        let cycle =
+            Cycle { at: Time::ZERO, priority: Priority::ROCE, ports: Vec::new(), report: None };
+        let found = test.with_averted_deadlock(vec![(Incident::UntestedCycle, cycle)], Time::ZERO);
+        let incidents = Vec::from_iter(found.unwrap().into_iter().map(|it| it.0));
+        assert_eq!(incidents, [Incident::UntestedCycle, Incident::Deadlock]);
+    }
 }

@@ -1,7 +1,7 @@
 //! Credit-based flow control in whole fabrics.
 
 use fabric_model::pause_bound::SafeBound;
-use fabric_records::{PauseRow, PortPriorityRow};
+use fabric_records::{PauseRow, PortPriorityRow, Status};
 
 use crate::deadlock::ring;
 use crate::harness::{Results, Setup, assert_within, flow, slowdown, took_ns};
@@ -180,24 +180,42 @@ fn a_wait_for_credits_that_are_lost_or_held_back_is_no_deadlock() {
         .deliver();
 }
 
+/// Each of these `senders` has so many `messages` of these `bytes` for one host, and credits for two full frames.
+fn incast_on_few_credits(senders: u32, messages: u32, bytes: u64) -> Setup {
+    let flows = (0..senders * messages).map(|it| flow(it % senders, senders, bytes));
+    with_cbfc(Setup::star(senders + 1).flows(flows))
+        .set("topology.delay", "10us")
+        .set("cbfc.credits", 2 * CREDITS_OF_A_FRAME)
+        .set("switch.buffer", format!("{}MB", senders / 64))
+        .set("watchdog.bound", "300us")
+}
+
 #[test]
 fn few_credits_make_a_tight_bound_be_refused_for_one_that_then_holds() {
-    for (bytes, messages) in [(300_000, 1), (100, 1500)] {
-        let flows = (0..64 * messages).map(|it| flow(it % 64, 64, bytes));
-        let setup = with_cbfc(Setup::star(65).flows(flows))
-            .set("topology.delay", "10us")
-            .set("cbfc.credits", 2 * CREDITS_OF_A_FRAME)
-            .set("switch.buffer", "1MB")
-            .set("watchdog.bound", "300us");
+    let small = incast_on_few_credits(64, 1500, 100);
+    for (case, setup) in [
+        ("full frames", incast_on_few_credits(64, 1, 300_000)),
+        ("small frames of many senders", incast_on_few_credits(256, 200, 100)),
+        (
+            "small frames at a full one's price",
+            small.set("cbfc.credit_size", "4224B").set("cbfc.credits", 2),
+        ),
+    ] {
         let safe = SafeBound::if_above_requested(&setup.experiment()).unwrap();
         assert!(safe.limit.to_string().contains("`cbfc.credits`"), "{}", safe.limit);
-        let tight = setup.run();
-        let pause = tight.summary().pause;
-        let is_refused = tight.summary().reason.as_deref() == Some("bound_too_tight");
-        assert!(is_refused || (messages > 1 && Some(pause.longest_ns) <= pause.bound_ns));
+        assert_eq!(setup.run().summary().reason.as_deref(), Some("bound_too_tight"), "{case}");
         let kept = setup.set("watchdog.bound", safe.bound).deliver().summary().pause;
-        assert_within(kept.longest_ns, ..=safe.bound.as_nanos());
+        assert_within(kept.longest_ns, 300_001..=safe.bound.as_nanos());
     }
+}
+
+#[test]
+fn small_frames_that_keep_a_tight_bound_on_few_credits_are_not_refused() {
+    let setup = incast_on_few_credits(64, 1500, 100);
+    assert!(SafeBound::if_above_requested(&setup.experiment()).is_some());
+    let results = setup.deliver();
+    assert_eq!(results.summary().status, Status::Finished);
+    assert_within(results.summary().pause.longest_ns, 1..=300_000);
 }
 
 #[test]

@@ -59,3 +59,12 @@ fn a_slow_sender_that_is_still_to_come_changes_nothing_at_a_nic_that_sprays() {
         assert_eq!(with_fault.messages(), setup.deliver().messages(), "{scheme}");
     }
 }
+
+#[test]
+fn doca_rtt_fills_a_long_path_whatever_round_trip_the_nic_assumes() {
+    let long = Setup::star(2).scheme("doca-rtt").flows([flow(0, 1, 50_000_000)]);
+    let long = long.set("topology.delay", "200us").set("switch.buffer", "200MB");
+    let long = long.set("scheme.doca-rtt.max_rtt", "5ms").set("nic.base_rtt", "13us");
+    let message = &long.deliver().messages()[0];
+    assert!(slowdown(message) < 1.1, "it took {} ns", took_ns(message));
+}

@@ -41,12 +41,6 @@ impl Fabric {
         least(faults.filter_map(|it| it.kind.receive_rate()).chain(self.receive_rate(host)))
     }
 
-    /// Returns the lowest rate at which any host ever takes data in, if anything but its links limits that.
-    pub fn least_receive_rate_of_all(&self) -> Option<Rate> {
-        let lasting = self.topology.hosts().filter_map(|host| self.receive_rate(host));
-        least(self.faults.iter().filter_map(|it| it.kind.receive_rate()).chain(lasting))
-    }
-
     /// Iterates over every limit on what any host sends or receives, with repeats.
     pub(crate) fn all_host_rates(&self) -> impl Iterator<Item = Rate> {
         let lasting = self.settings.nic.slow_receivers.iter().map(|slow| slow.rate);

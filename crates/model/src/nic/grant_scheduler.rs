@@ -199,6 +199,13 @@ impl GrantScheduler {
         })
     }
 
+    /// Replaces the paces that it has yet to take up with those that `fabric` gives host `id`.
+    pub fn adopt_rates(&mut self, fabric: &Fabric, id: NodeId) {
+        let Some(next) = self.later_paces.last().map(|it| it.from) else { return };
+        self.later_paces = Self::new(fabric, id).map(|it| it.later_paces).unwrap_or_default();
+        self.later_paces.retain(|it| it.from >= next);
+    }
+
     fn paced_at(rates: impl Iterator<Item = Rate>, quantum: Bytes) -> Self {
         let pacer = |rate: Rate| GrantPacer {
             byte_time: rate.byte_time(),

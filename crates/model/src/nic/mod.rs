@@ -327,6 +327,15 @@ impl Nic {
         }
     }
 
+    /// Takes up the rates that the faults of `fabric` give this NIC's links and its host, whose id is `id`.
+    pub fn adopt_rates(&mut self, fabric: &Fabric, id: NodeId) {
+        self.tx_ports.iter_mut().for_each(|it| it.link.adopt_rates(fabric, id));
+        self.rx_buffer.iter_mut().for_each(|it| it.adopt_rates(fabric, id));
+        self.throttle.iter_mut().for_each(|it| it.adopt_rates(fabric, id));
+        self.grant_scheduler.iter_mut().for_each(|it| it.adopt_rates(fabric, id));
+        self.update_slow_path_timer();
+    }
+
     pub fn edit_faults(&mut self, edit: impl FnOnce(&mut TimerQueue<FaultEvent>)) {
         edit(&mut self.changes);
         self.update_slow_path_timer();

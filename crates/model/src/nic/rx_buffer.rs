@@ -88,6 +88,10 @@ impl RxBuffer {
         }
     }
 
+    pub fn adopt_rates(&mut self, fabric: &Fabric, id: NodeId) {
+        self.rates = HostRates::of_receiving(id, fabric);
+    }
+
     pub fn next_done(&self) -> Time {
         self.next_done
     }

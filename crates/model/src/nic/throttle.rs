@@ -42,6 +42,11 @@ impl Throttle {
         })
     }
 
+    pub fn adopt_rates(&mut self, fabric: &Fabric, id: NodeId) {
+        self.rates =
+            HostRates::of_sending(id, fabric).expect("a fault that is put off still counts");
+    }
+
     pub fn timer(&self) -> Time {
         self.timer
     }

@@ -29,7 +29,7 @@ use crate::context::Context;
 use crate::control::Control;
 use crate::descriptor::{Class, Descriptor, Header};
 use crate::fabric::Fabric;
-use crate::ids::{PortId, Priority, PrioritySet};
+use crate::ids::{NodeId, PortId, Priority, PrioritySet};
 use crate::inboxes::Address;
 use crate::packet::{Arrival, Frame, Packet};
 use crate::record::{DropCause, PortTotals};
@@ -392,6 +392,14 @@ impl Port {
             Some(_) => self.plain_time_for(bytes),
             None => self.cold.byte_time.times(bytes),
         }
+    }
+
+    /// Takes up the rates that the faults of `fabric` give both ends of this link. The port is one of `node`.
+    pub fn adopt_rates(&mut self, fabric: &Fabric, node: NodeId) {
+        let link = fabric.topology.ports(node)[self.cold.id.index()];
+        self.cold.rate_changes = rate_changes::RateChanges::of(node, self.cold.id, fabric);
+        self.cold.peer_rate_changes =
+            rate_changes::RateChanges::of(link.peer, link.peer_port, fabric);
     }
 
     /// The first time after `now` at which a fault changes the rate of this port.

@@ -39,7 +39,7 @@ pub struct DocaRtt {
     /// `MIN_RATE`: the lowest share of the line rate.
     pub min_share: f64,
     /// `INITIAL_MIN_RTT`: what stands for the shortest round trip until a shorter one is measured. Unset, it is the
-    /// example's 200 µs, or the queue pair's base round trip if that is longer.
+    /// example's 200 µs, or the unloaded round trip if that is longer.
     pub initial_min_rtt: Option<Duration>,
     /// The shortest round trip is forgotten on about one in this many answers. Unset, it never is.
     pub forget_every: Option<u32>,
@@ -94,6 +94,13 @@ enum Probe {
 impl DocaRtt {
     fn initial_min_rtt(&self, base_rtt: Duration) -> Duration {
         self.initial_min_rtt.unwrap_or(USUAL_INITIAL_MIN_RTT.max(base_rtt))
+    }
+
+    /// Raises the default of `initial_min_rtt` to the real `round_trip`, if QPs are told a `base_rtt` that is too short.
+    pub(crate) fn allow_for(&mut self, round_trip: Duration, base_rtt: Duration) {
+        if round_trip > self.initial_min_rtt(base_rtt) {
+            self.initial_min_rtt.get_or_insert(round_trip);
+        }
     }
 
     /// Returns the parameters, with their values, that make every answer cut the rate on an empty path. A probe

@@ -123,6 +123,11 @@ impl Switch {
         self.ports.iter()
     }
 
+    /// Takes up the rates that the faults of `fabric` give the links of this switch, whose id is `id`.
+    pub fn adopt_rates(&mut self, fabric: &Fabric, id: NodeId) {
+        self.ports.iter_mut().for_each(|port| port.adopt_rates(fabric, id));
+    }
+
     pub fn new(fabric: &Fabric, id: NodeId) -> Self {
         let attachments = fabric.topology.ports(id);
         let ports = (0..)

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::fault::Fault;
 use crate::ids::NodeId;
+use crate::message::CompletionStatus;
 use crate::units::{Duration, Time};
 
 /// When one host is crashed or frozen. All faults are known before the run, so the end of a
@@ -23,9 +24,11 @@ impl Downtime {
         Self { intervals }
     }
 
-    /// Returns when a computation of this `duration` ends if it begins at `start`, or `None` if the
-    /// host goes down for ever before then.
-    pub fn end_of_computation(&self, start: Time, duration: Duration) -> Option<Time> {
+    /// Returns when and how a computation of this `duration` ends if it begins at `start`.
+    ///
+    /// It fails if the host goes down for ever first. The run must still end, so it then ends when it would have
+    /// without that last fault. The host is down by then, so whatever it goes on to send fails too.
+    pub fn compute(&self, start: Time, duration: Duration) -> (Time, CompletionStatus) {
         let (mut resumed, mut end) = (start, start + duration);
         for &(from, until) in &self.intervals {
             let stopped = from.max(resumed);
@@ -33,17 +36,16 @@ impl Downtime {
                 continue;
             }
             if until == Time::NEVER {
-                return None;
+                return (end, CompletionStatus::Failed);
             }
             end = end + (until - stopped);
             resumed = until;
         }
-        Some(end)
+        (end, CompletionStatus::Succeeded)
     }
 
-    /// Does as [`Self::end_of_computation`], but ignores all faults if the host never returns. Such a host must
-    /// still post its messages, so that they fail and the run ends.
-    pub fn end_or_nominal(&self, start: Time, duration: Duration) -> Time {
-        self.end_of_computation(start, duration).unwrap_or(start + duration)
+    /// Returns only the time that [`Self::compute`] gives.
+    pub fn end_of_computation(&self, start: Time, duration: Duration) -> Time {
+        self.compute(start, duration).0
     }
 }

@@ -105,6 +105,15 @@ impl FlowSchedule {
         self.entries.iter().flatten().any(|entry| !entry.subscribers.is_empty())
     }
 
+    /// Returns whether any step that has not ended takes time of its own.
+    pub fn has_timed_steps(&self) -> bool {
+        self.entries.iter().flatten().any(|entry| match entry.task {
+            Task::Send(_) => false,
+            Task::Step(_, Action::Occupy { time, .. }) if time > Duration::ZERO => true,
+            Task::Step(..) => entry.delay > Duration::ZERO,
+        })
+    }
+
     pub fn is_done(&self) -> bool {
         self.entries_left == 0
     }
@@ -180,15 +189,12 @@ impl FlowSchedule {
         entry.status = entry.status.max(status);
         entry.unresolved -= 1;
         if entry.unresolved == 0 {
-            let end = match entry.task {
-                Task::Send(_) => Some(now + entry.delay),
-                Task::Step(..) => self.downtime.end_of_computation(now, entry.delay),
+            let (end, status) = match entry.task {
+                Task::Send(_) => (now + entry.delay, CompletionStatus::Succeeded),
+                Task::Step(..) => self.downtime.compute(now, entry.delay),
             };
-            // The run must end even if the host never returns, so the computation then fails.
-            if end.is_none() {
-                entry.status = CompletionStatus::Failed;
-            }
-            self.starts.add(end.unwrap_or(now + entry.delay), number);
+            entry.status = entry.status.max(status);
+            self.starts.add(end, number);
         }
     }
 

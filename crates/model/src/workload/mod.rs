@@ -205,6 +205,12 @@ impl Workload {
         self.schedule.as_ref().is_some_and(|it| it.has_subscribers())
     }
 
+    /// Returns whether a step of a flow file that takes time, such as a computation, has yet to end. No record
+    /// shows that.
+    pub fn has_timed_steps(&self) -> bool {
+        self.schedule.as_ref().is_some_and(|it| it.has_timed_steps())
+    }
+
     /// Returns whether the host has nothing of its own to do.
     pub fn is_empty(&self) -> bool {
         self.schedule.is_none() && self.memberships.is_empty()

@@ -107,7 +107,7 @@ impl HostResources {
     ) -> Time {
         let free_at = self.free_at.entry(processor).or_insert(now);
         let begin = now.max(*free_at);
-        *free_at = downtime.end_or_nominal(begin, time);
+        *free_at = downtime.end_of_computation(begin, time);
         begin
     }
 

@@ -104,6 +104,16 @@ impl Load {
         matches!(self.kind, LoadKind::Collective(_) | LoadKind::Job(_))
     }
 
+    /// Returns the hosts to which this load may send data, with repeats.
+    pub(crate) fn receivers(&self) -> Vec<NodeId> {
+        match &self.kind {
+            LoadKind::Collective(_) | LoadKind::Background(_) => self.hosts.clone(),
+            LoadKind::Job(job) => [&self.hosts[..], &job.storage().hosts[..]].concat(),
+            LoadKind::Reads(plan) => plan.reads.iter().map(|it| it.client).collect(),
+            LoadKind::Writes(plan) => plan.storage.hosts.to_vec(),
+        }
+    }
+
     /// Returns the number of reads, writes or iterations in this load, and how many message ids each of
     /// them uses. Returns `None` for background traffic, whose ids are unbounded and must come
     /// after all others.

@@ -100,6 +100,30 @@ fn each_parameter_of_doca_rtt_that_is_too_low_is_named() {
 }
 
 #[test]
+fn doca_rtt_is_held_against_the_real_round_trip_whatever_the_nic_assumes() {
+    let long = ["schemes=['doca-rtt']", "switch.buffer=1GB", "topology.delay=100us"];
+    assert_warns(&long, "`max_rtt` (150us) is too low");
+    assert_eq!(warnings(&[&long[..], &["nic.base_rtt=13us"]].concat()), warnings(&long));
+}
+
+#[test]
+fn doca_rtt_is_said_to_collapse_only_at_a_slow_host_that_is_sent_data() {
+    let read = "reads=[{ clients = '0', servers = '1-4', bytes = '1MB' }]";
+    let with = |set: &str| warnings(&["schemes=['doca-rtt']", read, set]);
+    let fault = |host, lasts| {
+        let keys = "kind = 'slow_receiver', at = '1s', rate = '100Mbps'";
+        with(&format!("faults=[{{ {keys}, a = {host}, for = '{lasts}' }}]"))
+    };
+    let lasting =
+        |host| with(&format!("nic.slow_receivers=[{{ hosts = '{host}', rate = '100Mbps' }}]"));
+    for words in [lasting(7), lasting(1), fault(7, "1s"), fault(0, "1us")] {
+        assert!(!words.contains("max_rtt"), "{words}");
+    }
+    assert!(lasting(0).contains("fall to their lowest rate"));
+    assert!(fault(0, "1s").contains("so senders may collapse while"));
+}
+
+#[test]
 fn the_settings_of_a_mechanism_that_is_not_turned_on() {
     assert_warns(&["cbfc.credits=100"], "until you set `cbfc.enabled = true`");
     assert_warns(&["switch.fast_cnp.delay=3us"], "`switch.fast_cnp.enabled = true`");

@@ -373,3 +373,54 @@ fn a_cycle_that_only_the_lossless_watchdogs_releases_have_closed_is_no_deadlock(
     }
     assert!(cycles > 0 || crate::PROFILE.is_some());
 }
+
+#[test]
+fn faults_between_harmless_cycles_do_not_have_the_run_repeated_for_each() {
+    // This traffic gives the long time before the cycles its barriers.
+    let early = "hosts = '4-5', bytes = '64B', load = 0.0001, duration = '300ms', priority = 1";
+    let bursts = "hosts = 'all', start = '300ms', duration = '300us', load = 0.9, bytes = '128KiB'";
+    let cuts = "{ kind = 'link_down', a = 'leaf-0', b = 'spine-0', at = '0us' }, \
+                { kind = 'link_down', a = 'leaf-1', b = 'spine-1', at = '0us' }";
+    let with = |seed: u64, blips: &str| {
+        cycle_with_slow_receivers(seed, "1Gbps")
+            .set("topology.hosts_per_leaf", 3)
+            .set("nic.slow_receivers", "[{ hosts = [0, 3], rate = '1Gbps' }]")
+            .set("watchdog.bound", "1ms")
+            .set(
+                "background",
+                format!(
+                    "[{{ {early}, tag = 'early' }}, {{ {} }}]",
+                    bursts.replace("'all'", "[0, 1, 3, 4, 6, 7, 9, 10]")
+                ),
+            )
+            .set("faults", format!("[{cuts}, {blips}]"))
+    };
+    let slow_cycles = |setup: &Setup| {
+        let results = setup.run();
+        let watchdog = results.summary().watchdog;
+        let rows = results.rows::<WatchdogRow>().into_iter();
+        let millis =
+            rows.filter(|it| it.incident == Incident::SlowCycle).map(|it| it.at_ns / 1_000_000);
+        (watchdog.deadlocks + watchdog.untested_cycles == 0)
+            .then(|| BTreeSet::from_iter(millis).len())
+    };
+    let seed = (1..=40).find(|&seed| slow_cycles(&with(seed, "")) >= Some(8)).unwrap();
+    let usual = with(seed, "").progress().len();
+    // Host 11 has no traffic, so none of these changes the cycles.
+    for fault in [
+        "kind = 'slow_sender', a = 11, rate = '50Gbps'",
+        "kind = 'slow_receiver', a = 11, rate = '50Gbps'",
+        "kind = 'slow_link', a = 11, b = 'leaf-3', rate = '50Gbps'",
+        "kind = 'bit_errors', a = 11, b = 'leaf-3', ber = 1e-9",
+        "kind = 'link_down', a = 11, b = 'leaf-3'",
+        "kind = 'freeze', a = 11",
+        "kind = 'crash', a = 11",
+    ] {
+        let blips = format!("{{ {fault}, at = '300ms', for = '1us', times = 20, every = '2ms' }}");
+        let setup = with(seed, &blips);
+        assert!(slow_cycles(&setup) >= Some(8), "{fault}");
+        // Each repeat would add 3,000 barriers, and a copy after each fault adds up to 400.
+        let barriers = setup.progress().len();
+        assert!(barriers < usual + 9_000, "{fault}: {barriers}, against {usual}");
+    }
+}

@@ -31,7 +31,7 @@ impl Rank {
             owner,
             rank,
             iteration: 0,
-            begins_at: downtime.end_or_nominal(job.start, job.stragglers.lateness(rank, 0)),
+            begins_at: downtime.end_of_computation(job.start, job.stragglers.lateness(rank, 0)),
             early: Vec::new(),
             status: CompletionStatus::Succeeded,
             downtime,
@@ -131,7 +131,7 @@ impl Rank {
     fn schedule_next_iteration(&mut self, now: Time, job: &Collective) {
         if !self.is_done(job) {
             let lateness = job.stragglers.lateness(self.rank, self.iteration);
-            self.begins_at = self.downtime.end_or_nominal(now, job.compute + lateness);
+            self.begins_at = self.downtime.end_of_computation(now, job.compute + lateness);
         }
     }
 }

@@ -172,7 +172,7 @@ impl Executor {
         } else if self.iteration < job.iterations {
             let lateness = job.stragglers.lateness(self.rank as usize, self.iteration);
             self.timers
-                .add((self.downtime.end_or_nominal(earliest, lateness), Timer::BeginIteration));
+                .add((self.downtime.end_of_computation(earliest, lateness), Timer::BeginIteration));
         }
     }
 
@@ -233,12 +233,9 @@ impl Executor {
         {
             task.began = Some(cx.now);
             task.waited_for = waited_for;
-            let end = self.downtime.end_of_computation(cx.now, duration);
-            // The run must end even if the host never returns, so the computation then fails.
-            if end.is_none() {
-                task.status = CompletionStatus::Failed;
-            }
-            self.timers.add((end.unwrap_or(cx.now + duration), Timer::Stream(stream)));
+            let (end, status) = self.downtime.compute(cx.now, duration);
+            task.status = task.status.max(status);
+            self.timers.add((end, Timer::Stream(stream)));
         }
     }
 
