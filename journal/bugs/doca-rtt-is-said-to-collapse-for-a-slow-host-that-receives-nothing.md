@@ -16,7 +16,7 @@ Only hosts to which the traffic may send data count, and a fault delays a probe 
 
 ## Test
 
-The scenario's `doca_rtt_is_said_to_collapse_only_at_a_slow_host_that_is_sent_data`.
+The scenario's `doca_rtt_is_said_to_collapse_only_at_a_slow_host_that_is_sent_data`. The older `each_parameter_of_doca_rtt_that_is_too_low_is_named` had this bug in it, because its slow host was not the client of its read. It now names that host as the client, and asserts the same.
 
 ## Cost
 

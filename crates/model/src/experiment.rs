@@ -48,6 +48,15 @@ fn validate(topology: &Topology, settings: &Settings, scheme: &AnyScheme) -> Res
     })
 }
 
+/// Returns the bytes of in-band telemetry that the `scheme` adds to a frame.
+fn telemetry_header(scheme: &AnyScheme, settings: &Settings) -> Bytes {
+    match scheme.needs(Duration::ZERO) {
+        Needs { telemetry: false, .. } => Bytes::ZERO,
+        Needs { pint: Some(code), .. } => code.header(),
+        Needs { pint: None, .. } => settings.telemetry.header,
+    }
+}
+
 impl Experiment {
     /// Validates the parts of a run and assembles them. In an error, the keys of the scheme's
     /// parameters start with `scheme.`.
@@ -72,11 +81,7 @@ impl Experiment {
     ) -> Result<Self, Invalid> {
         validate(&topology, &settings, &scheme)?;
         let sizes = &settings.packet;
-        let telemetry = match scheme.needs(Duration::ZERO) {
-            Needs { telemetry: false, .. } => Bytes::ZERO,
-            Needs { pint: Some(code), .. } => code.header(),
-            Needs { pint: None, .. } => settings.telemetry.header,
-        };
+        let telemetry = telemetry_header(&scheme, &settings);
         let (data_header, ack_frame) =
             (sizes.header + sizes.timestamp + telemetry, sizes.ack + telemetry);
         let frames = (data_header, ack_frame);
@@ -85,12 +90,8 @@ impl Experiment {
             settings.nic.base_rtt_per_qp.then(|| round_trips.leaf_distances(paths));
         let used = round_trips.used_by(&traffic, leaf_distances.as_ref());
         let UnloadedPaths { base_rtt, has_link_loss } = round_trips.of(used);
-        let mut probed_paths = None;
-        if let AnyScheme::DocaRtt(law) = &mut scheme {
-            let round_trip = Latency::new(&settings).round_trip(used.round_trip);
-            law.allow_for(round_trip, base_rtt);
-            probed_paths = Some(ProbedPaths::of(&traffic, &topology, round_trip));
-        }
+        let rtt = Latency::new(&settings).round_trip(used.round_trip);
+        let probed_paths = ProbedPaths::fitting(&mut scheme, &traffic, &topology, (rtt, base_rtt));
         let needs = scheme.needs(base_rtt);
         let in_packets = |every: AckEvery| every.in_packets(sizes.payload + data_header);
         let ack_interval = in_packets(settings.nic.ack_every)

@@ -99,7 +99,10 @@ fn a_schedule_that_has_yet_to_compute_is_stopped_although_its_hosts_only_await_n
             let stopped = summary(&test_dir, "dcqcn", &format!("{engine} --until 50us"));
             assert_eq!(stopped["reason"] == "time_limit", computes, "{engine}");
             assert_eq!(stopped["status"] == "finished", !computes, "{engine}");
-            assert!(!computes || stopped["simulated_time_ns"] == 50_000, "{engine}");
+            // The fluid engine stops at the end of its step.
+            let latest_ns = if engine.is_empty() { 50_000 } else { 55_000 };
+            let stopped_ns = stopped["fabric_time_ns"].as_u64().unwrap();
+            assert!(!computes || (50_000..=latest_ns).contains(&stopped_ns), "{engine}");
         }
     }
 }

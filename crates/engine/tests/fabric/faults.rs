@@ -276,6 +276,7 @@ fn a_straggler_makes_up_none_of_its_lateness_while_it_is_frozen() {
 fn a_host_that_returns_and_is_then_lost_before_it_has_computed_fails_its_job() {
     let model = "model = { parameters = 1e4, layers = 1, hidden = 8, sequence = 8 }";
     let late = "stragglers = { ranks = '0', delay = '20ms' }";
+    let thaws = "{ kind = 'freeze', a = 0, at = '5ms', for = '50ms' }";
     for (table, keys) in [
         ("training", "bytes = '1kB', iterations = 2, compute = '20ms'".to_owned()),
         ("training", format!("bytes = '1kB', {late}")),
@@ -285,8 +286,7 @@ fn a_host_that_returns_and_is_then_lost_before_it_has_computed_fails_its_job() {
         for kind in ["crash", "freeze"] {
             let results = Setup::star(2)
                 .load(table, &format!("ranks = '0-1', {keys}"))
-                .load("faults", "kind = 'freeze', a = 0, at = '5ms', for = '50ms'")
-                .load("faults", &format!("kind = '{kind}', a = 0, at = '62ms'"))
+                .set("faults", format!("[{thaws}, {{ kind = '{kind}', a = 0, at = '62ms' }}]"))
                 .run();
             let summary = results.summary();
             assert!(summary.messages.failed > 0, "{kind}, {keys}");

@@ -216,10 +216,8 @@ fn a_calc_stops_while_its_host_is_down_and_fails_if_that_never_returns() {
 #[test]
 fn a_calc_behind_one_that_never_ends_does_not_run_while_its_host_is_back() {
     let sender = "a: calc 20000000; b: calc 1000000; c: send 1b to 1; c requires b";
-    let results = goal(&[sender, "recv 1b from 0"])
-        .load("faults", "kind = 'freeze', a = 0, at = '5ms', for = '50ms'")
-        .load("faults", "kind = 'crash', a = 0, at = '62ms'")
-        .run();
+    let faults = "[{ kind = 'freeze', a = 0, at = '5ms', for = '50ms' }, { kind = 'crash', a = 0, at = '62ms' }]";
+    let results = goal(&[sender, "recv 1b from 0"]).set("faults", faults).run();
     assert_eq!(results.summary().status, Status::Finished);
     assert_eq!(results.messages()[0].outcome, Outcome::Failed);
 }

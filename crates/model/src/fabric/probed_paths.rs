@@ -19,8 +19,16 @@ pub(crate) struct ProbedPaths {
 }
 
 impl ProbedPaths {
-    /// Returns those of this `traffic`. Without any, as in a live fabric, every host may be sent data.
-    pub fn of(traffic: &Traffic, topology: &Topology, round_trip: Duration) -> Self {
+    /// Returns those of this `traffic` if the `scheme` probes them, and fits its defaults to their real `round_trip`.
+    /// Without any traffic, as in a live fabric, every host may be sent data.
+    pub fn fitting(
+        scheme: &mut AnyScheme,
+        traffic: &Traffic,
+        topology: &Topology,
+        (round_trip, base_rtt): (Duration, Duration),
+    ) -> Option<Self> {
+        let AnyScheme::DocaRtt(law) = scheme else { return None };
+        law.allow_for(round_trip, base_rtt);
         let mut is_receiver = vec![false; topology.node_count()];
         let of_flows = traffic.flows.iter().map(|flow| flow.message.dst);
         for host in traffic.loads.iter().flat_map(Load::receivers).chain(of_flows) {
@@ -37,7 +45,7 @@ impl ProbedPaths {
                 }
                 _ => is_receiver[node.index()],
             };
-        Self { round_trip, is_receiver: topology.nodes().map(is_reached).collect() }
+        Some(Self { round_trip, is_receiver: topology.nodes().map(is_reached).collect() })
     }
 }
 

@@ -95,21 +95,28 @@ fn each_parameter_of_doca_rtt_that_is_too_low_is_named() {
     let words = with(&[long, raised, "scheme.doca-rtt.initial_min_rtt=200us"]);
     assert!(words.ends_with("raise `scheme.doca-rtt.initial_min_rtt`"), "{words}");
     let slow = "nic.slow_receivers=[{ hosts = '0', rate = '200Mbps' }]";
-    assert!(with(&[slow]).contains("`max_rtt` (150us) is too low"));
-    assert!(!with(&[slow, raised]).contains("lowest rate"));
+    let read = "reads=[{ clients = '0', servers = '1-4', bytes = '1kB' }]";
+    assert!(with(&[slow, read]).contains("`max_rtt` (150us) is too low"));
+    assert!(!with(&[slow, read, raised]).contains("lowest rate"));
 }
 
 #[test]
 fn doca_rtt_is_held_against_the_real_round_trip_whatever_the_nic_assumes() {
     let long = ["schemes=['doca-rtt']", "switch.buffer=1GB", "topology.delay=100us"];
     assert_warns(&long, "`max_rtt` (150us) is too low");
-    assert_eq!(warnings(&[&long[..], &["nic.base_rtt=13us"]].concat()), warnings(&long));
+    let assuming = [&long[..], &["nic.base_rtt=13us"]].concat();
+    assert_warns(&assuming, "`max_rtt` (150us) is too low");
+    assert_warns(&assuming, "takes up to 405us, so raise `scheme.doca-rtt.max_rtt`");
 }
 
 #[test]
 fn doca_rtt_is_said_to_collapse_only_at_a_slow_host_that_is_sent_data() {
     let read = "reads=[{ clients = '0', servers = '1-4', bytes = '1MB' }]";
-    let with = |set: &str| warnings(&["schemes=['doca-rtt']", read, set]);
+    let with = |set: &str| {
+        let scenario = load(SMALL, &["schemes=['doca-rtt']", read, set]).unwrap();
+        let fabric = scenario.build("doca-rtt", 1).unwrap().fabric;
+        fabric.parameter_out_of_range("doca-rtt").unwrap_or_default()
+    };
     let fault = |host, lasts| {
         let keys = "kind = 'slow_receiver', at = '1s', rate = '100Mbps'";
         with(&format!("faults=[{{ {keys}, a = {host}, for = '{lasts}' }}]"))
@@ -117,7 +124,7 @@ fn doca_rtt_is_said_to_collapse_only_at_a_slow_host_that_is_sent_data() {
     let lasting =
         |host| with(&format!("nic.slow_receivers=[{{ hosts = '{host}', rate = '100Mbps' }}]"));
     for words in [lasting(7), lasting(1), fault(7, "1s"), fault(0, "1us")] {
-        assert!(!words.contains("max_rtt"), "{words}");
+        assert_eq!(words, "");
     }
     assert!(lasting(0).contains("fall to their lowest rate"));
     assert!(fault(0, "1s").contains("so senders may collapse while"));

@@ -377,8 +377,12 @@ fn a_cycle_that_only_the_lossless_watchdogs_releases_have_closed_is_no_deadlock(
 #[test]
 fn faults_between_harmless_cycles_do_not_have_the_run_repeated_for_each() {
     // This traffic gives the long time before the cycles its barriers.
-    let early = "hosts = '4-5', bytes = '64B', load = 0.0001, duration = '300ms', priority = 1";
-    let bursts = "hosts = 'all', start = '300ms', duration = '300us', load = 0.9, bytes = '128KiB'";
+    let early = "{ hosts = '4-5', bytes = '64B', load = 0.0001, duration = '300ms', priority = 1 }";
+    let burst = |it| {
+        let keys = "hosts = '0,1,3,4,6,7,9,10', duration = '300us', load = 0.9, bytes = '128KiB'";
+        format!("{{ {keys}, start = '{}ms', tag = 'b{it}' }}", 300 + 45 * it)
+    };
+    let bursts = Vec::from_iter((0..6).map(burst)).join(", ");
     let cuts = "{ kind = 'link_down', a = 'leaf-0', b = 'spine-0', at = '0us' }, \
                 { kind = 'link_down', a = 'leaf-1', b = 'spine-1', at = '0us' }";
     let with = |seed: u64, blips: &str| {
@@ -386,25 +390,19 @@ fn faults_between_harmless_cycles_do_not_have_the_run_repeated_for_each() {
             .set("topology.hosts_per_leaf", 3)
             .set("nic.slow_receivers", "[{ hosts = [0, 3], rate = '1Gbps' }]")
             .set("watchdog.bound", "1ms")
-            .set(
-                "background",
-                format!(
-                    "[{{ {early}, tag = 'early' }}, {{ {} }}]",
-                    bursts.replace("'all'", "[0, 1, 3, 4, 6, 7, 9, 10]")
-                ),
-            )
+            .set("background", format!("[{early}, {bursts}]"))
             .set("faults", format!("[{cuts}, {blips}]"))
     };
+    // Counts the bursts that have slow cycles, if there is no other kind.
     let slow_cycles = |setup: &Setup| {
         let results = setup.run();
         let watchdog = results.summary().watchdog;
         let rows = results.rows::<WatchdogRow>().into_iter();
-        let millis =
-            rows.filter(|it| it.incident == Incident::SlowCycle).map(|it| it.at_ns / 1_000_000);
-        (watchdog.deadlocks + watchdog.untested_cycles == 0)
-            .then(|| BTreeSet::from_iter(millis).len())
+        let slow = rows.filter(|it| it.incident == Incident::SlowCycle);
+        let bursts = BTreeSet::from_iter(slow.map(|it| (it.at_ns / 1_000_000 - 300) / 45));
+        (watchdog.deadlocks + watchdog.untested_cycles == 0).then_some(bursts.len())
     };
-    let seed = (1..=40).find(|&seed| slow_cycles(&with(seed, "")) >= Some(8)).unwrap();
+    let seed = (1..=20).find(|&seed| slow_cycles(&with(seed, "")) >= Some(4)).unwrap();
     let usual = with(seed, "").progress().len();
     // Host 11 has no traffic, so none of these changes the cycles.
     for fault in [
@@ -416,11 +414,11 @@ fn faults_between_harmless_cycles_do_not_have_the_run_repeated_for_each() {
         "kind = 'freeze', a = 11",
         "kind = 'crash', a = 11",
     ] {
-        let blips = format!("{{ {fault}, at = '300ms', for = '1us', times = 20, every = '2ms' }}");
+        let blips = format!("{{ {fault}, at = '300ms', for = '1us', times = 27, every = '10ms' }}");
         let setup = with(seed, &blips);
-        assert!(slow_cycles(&setup) >= Some(8), "{fault}");
-        // Each repeat would add 3,000 barriers, and a copy after each fault adds up to 400.
+        assert!(slow_cycles(&setup) >= Some(4), "{fault}");
+        // The one repeat has to reach the last burst, which adds up to 2,700 barriers. Each other would add 3,000.
         let barriers = setup.progress().len();
-        assert!(barriers < usual + 9_000, "{fault}: {barriers}, against {usual}");
+        assert!(barriers < usual + 5_000, "{fault}: {barriers}, against {usual}");
     }
 }
