@@ -23,6 +23,10 @@ A list can be replaced, but an end that has been worked out from it cannot. `Exp
 | A slow link, receiver or sender | One pause and one packet of the slowest host ahead |
 | Any other | Never |
 
+## The check
+
+We ran 120 drawn scenarios, each with two recurring faults of eight kinds among its cycles, in this build and in the one that starts afresh for every fault. All had the same digest and the same `watchdog` table. Eight had deadlocks, and 85 had slow cycles.
+
 ## What is left
 
 Faults of the first row still cost a repeat each, if cycles follow them. So does a cycle that locks only after a release, for the copy that checks it from the start.

@@ -317,7 +317,7 @@ mod tests {
 
     #[test]
     fn a_deadlock_is_still_found_after_cycles_that_were_left_untested() {
-        let read = |src| format!("{{ servers = [{src}], clients = [{}], bytes = '4MB' }}", src % 4);
+        let read = |src| format!("{{ servers = '{src}', clients = '{}', bytes = '4MB' }}", src % 4);
         let text = format!(
             "topology = {{ kind = 'clos', hosts_per_leaf = 4, leaves = 4, spines = 2, leaf_uplinks = 2 }}
             schemes = ['pfc-only']
