@@ -21,3 +21,7 @@ The engine's `a_host_that_returns_and_is_then_lost_before_it_has_computed_fails_
 ## Cost
 
 Digests change only if one computation meets both an outage that ends and one that does not.
+
+## A wrong guess
+
+The first test demanded that nothing be delivered after the freeze began, and failed under the `ideal` profile. There the healthy host sends without waiting for the other, and its message rightly arrives at the thaw. The test now demands it of the lost host's own messages.

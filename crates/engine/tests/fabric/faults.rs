@@ -291,7 +291,9 @@ fn a_host_that_returns_and_is_then_lost_before_it_has_computed_fails_its_job() {
             let summary = results.summary();
             assert!(summary.messages.failed > 0, "{kind}, {keys}");
             assert_within(summary.simulated_time_ns, 62_000_000..);
-            let delivered = results.messages().into_iter().filter_map(|it| it.delivered_ns);
+            // The other host may still send to it while it is back.
+            let own = results.messages().into_iter().filter(|it| it.src == 0);
+            let delivered = own.filter_map(|it| it.delivered_ns);
             assert_within(delivered.max().unwrap_or(0), ..5_000_000);
         }
     }
