@@ -19,6 +19,28 @@ pub(crate) fn leaves_of(fabric: &Fabric, host: NodeId) -> Vec<NodeId> {
     if fabric.topology.is_host(host) { neighbours(fabric, host) } else { Vec::new() }
 }
 
+/// The hosts that share a machine with this `leaf`, if all the switches next to it do too. `homes` gives each
+/// node's machine.
+pub(crate) fn enclosed_hosts(fabric: &Fabric, homes: &[usize], leaf: NodeId) -> Vec<NodeId> {
+    let is_host = |id| fabric.topology.is_host(id);
+    let is_local = |id: NodeId| homes[id.index()] == homes[leaf.index()];
+    let mut peers = neighbours(fabric, leaf);
+    let is_enclosed = !is_host(leaf) && peers.iter().all(|&id| is_host(id) || is_local(id));
+    peers.retain(|&id| is_enclosed && is_host(id) && is_local(id));
+    peers
+}
+
+/// The neighbouring switch on another machine to which a `switch` passes the outcomes of enclosed hosts.
+/// Switches take turns, so that those of one leaf do not all depend on the same.
+pub(crate) fn outlet_of(fabric: &Fabric, homes: &[usize], switch: NodeId) -> Option<NodeId> {
+    let is_host = |id| fabric.topology.is_host(id);
+    let mut peers = neighbours(fabric, switch);
+    peers.retain(|&id| {
+        !is_host(switch) && !is_host(id) && homes[id.index()] != homes[switch.index()]
+    });
+    Some(peers[switch.index().checked_rem(peers.len())?])
+}
+
 /// How many nodes keep a copy of each host's journal. Two must store a commit, and all must answer
 /// when the host and a leaf of it have both restarted.
 const BACKUPS: usize = 3;

@@ -230,8 +230,10 @@ impl<'a> NicAdapter<'a> {
             if !self.callers.is_empty() {
                 check.count_as_answered(std::mem::take(&mut self.callers));
             }
+            let has_proof = self.endpoint.freshness() == Some(Freshness::Proven);
+            let can_do_without = |id| has_proof || self.gone_hosts.contains(&id);
             // A host that was only cut off calls nobody when it returns.
-            for host in check.advance(plan, &mut self.endpoint, links.uptime) {
+            for host in check.advance(plan, &mut self.endpoint, links.uptime, can_do_without) {
                 _ = self.folder.unmark_gone(host);
             }
         }

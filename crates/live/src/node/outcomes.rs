@@ -6,6 +6,9 @@
 //! later frame on the same connection. So nobody learns of a delivery from an ACK before the switches
 //! on its way have a copy, and no node ever waits for another to store one.
 //!
+//! A host is *enclosed* at a leaf if that and all the switches next to it are on the host's machine. Each of those
+//! switches then passes its outcomes on to one more keeper, its *outlet*, and answers for that one to the leaf.
+//!
 //! A failure also goes to every switch and from there to the message's receiver, whose load may be waiting
 //! for it. The sender's way to that host is usually broken, so no single path would do.
 //!
@@ -39,7 +42,7 @@ use super::wire::Message;
 use crate::bookmarks::{self, BLOCK, Bookmark};
 use crate::event_log::{Entry, EventLog, OutcomeKey, outcome_key};
 use crate::plan::Plan;
-use crate::wiring::{leaves_of, neighbours};
+use crate::wiring::{enclosed_hosts, leaves_of, neighbours, outlet_of};
 
 pub(super) struct Outcomes<'a> {
     plan: &'a Plan,
@@ -51,6 +54,8 @@ pub(super) struct Outcomes<'a> {
     hashes: Vec<u64>,
     /// A node on another machine that keeps this host's outcomes, if there is any. It is a switch if one is.
     remote_keeper: Option<NodeId>,
+    /// Where this switch passes on the outcomes of enclosed hosts.
+    outlet: Option<NodeId>,
     /// The messages to this host that have failed, and of which its load may not know.
     failed_incoming: BTreeSet<(Time, MessageId)>,
     peers: BTreeMap<NodeId, Peer>,
@@ -65,6 +70,8 @@ pub(super) struct Outcomes<'a> {
 struct Peer {
     /// The hosts whose outcomes it keeps, of those that this node may have.
     hosts: BTreeSet<NodeId>,
+    /// Whether it is a leaf whose enclosed hosts' outcomes go to this switch's outlet.
+    uses_outlet: bool,
     /// Whom it has yet to hear, if it has told this process all that it has. Once that is nobody,
     /// it stays so, unless this node may have been replaced.
     unheard: Option<Vec<NodeId>>,
@@ -82,8 +89,8 @@ struct Exchange {
     heard_unheard: Option<Vec<NodeId>>,
     /// When it was made, by the node's waking time, until an older connection has been heard since.
     unproven_since: Option<WallTime>,
-    /// Whether this leaf last said that it passes the peer's outcomes on to another machine, and whether
-    /// the peer said so of this host's.
+    /// Whether this switch last said that it passes the outcomes from the peer on to another machine, and
+    /// whether the peer said so of this node's.
     told_relaying: bool,
     heard_relaying: bool,
 }
@@ -102,11 +109,22 @@ impl<'a> Outcomes<'a> {
         let (fabric, topology) = (&plan.fabric, &plan.fabric.topology);
         let hosts_at = |id| neighbours(fabric, id).into_iter().filter(|&it| topology.is_host(it));
         let backups = BTreeMap::from_iter(hosts_at(node).map(|it| (it, plan.backups_of(it))));
+        let homes = &plan.layout.homes;
+        let outlet = outlet_of(fabric, homes, node);
+        let enclosed_near = |switch| {
+            neighbours(fabric, switch).into_iter().flat_map(|it| enclosed_hosts(fabric, homes, it))
+        };
         let peer = |id| {
             let is_keeper = |backups: &[NodeId]| !topology.is_host(id) || backups.contains(&id);
             let ours = backups.iter().filter(|(_, it)| is_keeper(it)).map(|(&host, _)| host);
-            let hosts = ours.chain(hosts_at(id)).chain([id]).collect();
-            (id, Peer { hosts, unheard: None, exchange: Exchange::default() })
+            let mut hosts: BTreeSet<_> = ours.chain(hosts_at(id)).chain([id]).collect();
+            for (switch, other) in [(node, id), (id, node)] {
+                if outlet_of(fabric, homes, switch) == Some(other) {
+                    hosts.extend(enclosed_near(switch));
+                }
+            }
+            let uses_outlet = outlet.is_some() && !enclosed_hosts(fabric, homes, id).is_empty();
+            (id, Peer { hosts, uses_outlet, unheard: None, exchange: Exchange::default() })
         };
         let peers = neighbours(fabric, node).into_iter().filter(|_| plan.has_load).map(peer);
         Self {
@@ -118,6 +136,7 @@ impl<'a> Outcomes<'a> {
             remote_keeper: keepers_of(plan, node)
                 .filter(|&id| plan.has_load && !plan.layout.is_here(id))
                 .min_by_key(|&id| topology.is_host(id)),
+            outlet,
             failed_incoming: BTreeSet::new(),
             peers: peers.collect(),
             latest_forgotten: None,
@@ -179,22 +198,35 @@ impl<'a> Outcomes<'a> {
     }
 
     /// Tells each host of this machine whether a keeper on another one is sent its outcomes. That keeper must
-    /// have told all that it has, which may be from a replacement for the host.
+    /// have told all that it has, which may be from a replacement for the host. A leaf that uses this switch's
+    /// outlet is told the same of that.
     fn tell_of_relaying(&mut self, links: &mut Links<'_>) {
         let (topology, layout) = (&self.plan.fabric.topology, &self.plan.layout);
         let joined = links.neighbours.iter().filter(|it| it.joined_at().is_some());
-        let remote = joined.map(|it| it.id).filter(|&id| !layout.is_here(id));
-        let remote =
-            Vec::from_iter(remote.filter(|id| self.peers[id].exchange.heard_unheard.is_some()));
-        let is_local_host = |id| topology.is_host(id) && layout.is_here(id);
-        for host in links.neighbours.iter_mut().filter(|it| is_local_host(it.id)) {
-            let is_relaying = remote.iter().any(|id| self.peers[id].hosts.contains(&host.id));
-            if let Some(Peer { exchange, .. }) = self.peers.get_mut(&host.id)
+        let ways_out = Vec::from_iter(joined.map(|it| it.id).filter(|&id| {
+            let exchange = &self.peers[&id].exchange;
+            if layout.is_here(id) {
+                exchange.heard_relaying && !topology.is_host(id) && !topology.is_host(self.node)
+            } else {
+                exchange.heard_unheard.is_some()
+            }
+        }));
+        for neighbour in links.neighbours.iter_mut().filter(|it| layout.is_here(it.id)) {
+            let is_relaying = if topology.is_host(neighbour.id) {
+                ways_out.iter().any(|id| self.peers[id].hosts.contains(&neighbour.id))
+            } else {
+                self.outlet_for(neighbour.id).is_some_and(|id| ways_out.contains(&id))
+            };
+            if let Some(Peer { exchange, .. }) = self.peers.get_mut(&neighbour.id)
                 && std::mem::replace(&mut exchange.told_relaying, is_relaying) != is_relaying
             {
-                host.send_message(&Message::Relaying(is_relaying));
+                neighbour.send_message(&Message::Relaying(is_relaying));
             }
         }
+    }
+
+    fn outlet_for(&self, leaf: NodeId) -> Option<NodeId> {
+        self.outlet.filter(|_| self.peers.get(&leaf).is_some_and(|it| it.uses_outlet))
     }
 
     /// Forgets whom it has heard if another process may have taken this one's place, and returns
@@ -280,7 +312,13 @@ impl<'a> Outcomes<'a> {
             return Vec::new();
         }
         let keepers = peers.filter(|&(&id, it)| id != host && it.hosts.contains(&host));
-        keepers.filter(|(_, it)| it.unheard.is_none()).map(|(&id, _)| id).collect()
+        // A switch names its outlet. A backup names only the keepers of its own outcomes.
+        let unheard = keepers.flat_map(|(&id, it)| match &it.unheard {
+            None => vec![id],
+            Some(outlet) if is_switch && !self.plan.fabric.topology.is_host(id) => outlet.clone(),
+            Some(_) => Vec::new(),
+        });
+        unheard.collect()
     }
 
     /// Sends each connected neighbour the outcomes that it keeps and has not been sent. A switch tells
@@ -320,7 +358,8 @@ impl<'a> Outcomes<'a> {
                 continue;
             }
             let host = [neighbour.id, self.node].into_iter().find(is_host);
-            let unheard = Some(host.map_or(Vec::new(), |host| self.unheard_keepers(host)));
+            let outlet = self.outlet_for(id).filter(|it| self.peers[it].unheard.is_none());
+            let unheard = Some(host.map_or(Vec::from_iter(outlet), |it| self.unheard_keepers(it)));
             if let Some(Peer { exchange, .. }) = self.peers.get_mut(&neighbour.id)
                 && exchange.told_unheard != unheard
             {
@@ -351,7 +390,11 @@ fn keepers_of(plan: &Plan, host: NodeId) -> impl Iterator<Item = NodeId> {
     let (leaves, backups) = (leaves_of(&plan.fabric, host), plan.backups_of(host));
     let beyond = leaves.clone().into_iter().flat_map(|leaf| neighbours(&plan.fabric, leaf));
     let is_keeper = move |id: &NodeId| !plan.fabric.topology.is_host(*id) || backups.contains(id);
-    leaves.into_iter().chain(beyond.filter(is_keeper))
+    let (fabric, homes) = (&plan.fabric, &plan.layout.homes);
+    let enclosing = leaves.iter().filter(|&&it| enclosed_hosts(fabric, homes, it).contains(&host));
+    let inner = enclosing.flat_map(|&leaf| neighbours(fabric, leaf));
+    let outlets = Vec::from_iter(inner.filter_map(|it| outlet_of(fabric, homes, it)));
+    leaves.into_iter().chain(beyond.filter(is_keeper)).chain(outlets)
 }
 
 fn is_nobody(unheard: &Option<Vec<NodeId>>) -> bool {

@@ -6,6 +6,8 @@
 //!
 //! When all hosts restart together, their handshakes can be more work than the machines do in a silence. So a
 //! host that has called is not called back, and a NIC has only as many calls under way as are answered quickly.
+//! A silent host holds a place in that window. So where the NIC can do without a host, a call that gets no word
+//! soon makes room for two more, and any number of silent hosts are found to be down at nearly the same time.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
@@ -23,6 +25,8 @@ const MIN_WINDOW: usize = 4;
 const MAX_OPEN_CALLS: usize = 256;
 /// A call is slow if it takes more than the silence divided by this.
 const SLOW_CALL_DIVISOR: u32 = 4;
+/// A call to a host that the NIC can do without makes room if it has had no word for the silence divided by this.
+const QUIET_CALL_DIVISOR: u32 = 8;
 /// How soon a host is called again while the NIC is waiting for it, at the least if it is up, and if it is down.
 const REDIAL_DELAY: WallTime = WallTime::from_millis(100);
 const REDIAL_DELAY_IF_DOWN: WallTime = WallTime::from_millis(500);
@@ -38,7 +42,7 @@ pub(super) struct PeerCheck {
     /// The hosts that have not yet answered in full are either here or in `calls`.
     queue: VecDeque<Peer>,
     calls: Vec<Call>,
-    /// How many calls may be under way, besides those that have had no answer for a whole silence.
+    /// How many calls may be under way, besides the room that those without an answer have made.
     window: usize,
 }
 
@@ -91,25 +95,17 @@ impl PeerCheck {
     }
 
     /// Makes the calls that are due, and gives the endpoint the answers. It never blocks. Returns the
-    /// hosts that have answered.
+    /// hosts that have answered. `can_do_without` says whether the NIC serves once a host is found to be down.
     pub fn advance(
         &mut self,
         plan: &Plan,
         endpoint: &mut Endpoint,
         uptime: WallTime,
+        can_do_without: impl Fn(NodeId) -> bool,
     ) -> Vec<NodeId> {
         let mut answered = Vec::new();
         self.is_waiting = endpoint.is_asking_peers();
-        let is_silent =
-            |it: &&Call| it.greeting.is_some() && uptime >= it.dialled_at + self.silence;
-        let room = (self.window + self.calls.iter().filter(is_silent).count()).min(MAX_OPEN_CALLS);
-        for _ in 0..self.queue.len() {
-            if self.calls.len() < room
-                && let Some(peer) = self.queue.pop_front()
-            {
-                self.dial_if_due(plan, peer, uptime);
-            }
-        }
+        self.make_calls(plan, uptime, can_do_without);
         for mut call in std::mem::take(&mut self.calls) {
             match call.advance(endpoint, uptime) {
                 Ok(Some(evidence)) => {
@@ -134,6 +130,39 @@ impl PeerCheck {
             }
         }
         answered
+    }
+
+    fn make_calls(
+        &mut self,
+        plan: &Plan,
+        uptime: WallTime,
+        can_do_without: impl Fn(NodeId) -> bool,
+    ) {
+        let (silence, is_waiting) = (self.silence, self.is_waiting);
+        let is_quiet = |it: &Call, time| it.greeting.is_some() && uptime >= it.dialled_at + time;
+        let is_spare = |it: &Call| is_waiting && can_do_without(it.peer.id);
+        // Hosts that are down must not keep all the places from those that have yet to be called.
+        if self.calls.len() == MAX_OPEN_CALLS && self.queue.iter().any(|it| !it.is_down) {
+            let is_down = |it: &mut Call| is_spare(it) && is_quiet(it, silence);
+            for call in Vec::from_iter(self.calls.extract_if(.., is_down)) {
+                self.try_later(call.peer, false, uptime);
+            }
+        }
+        let room_made = |it: &Call| {
+            if is_spare(it) && is_quiet(it, silence / QUIET_CALL_DIVISOR) {
+                2
+            } else {
+                usize::from(is_quiet(it, silence))
+            }
+        };
+        let room = self.window + self.calls.iter().map(room_made).sum::<usize>();
+        for _ in 0..self.queue.len() {
+            if self.calls.len() < room.min(MAX_OPEN_CALLS)
+                && let Some(peer) = self.queue.pop_front()
+            {
+                self.dial_if_due(plan, peer, uptime);
+            }
+        }
     }
 
     fn dial_if_due(&mut self, plan: &Plan, mut peer: Peer, uptime: WallTime) {
@@ -197,4 +226,33 @@ pub(super) fn answer(mut socket: Socket, evidence: PeerEvidence) {
 /// Whether the error shows that no process is listening.
 fn is_refusal(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::ConnectionRefused
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+    use crate::{Folder, Options};
+
+    #[test]
+    fn silent_hosts_are_called_all_but_at_once_only_if_the_nic_can_do_without_them() {
+        let (dir, mut options) = (tempfile::tempdir().unwrap(), Options::default());
+        let scenario = dir.path().join("scenario.toml");
+        std::fs::write(&scenario, "topology = { kind = 'star', hosts = 281 }").unwrap();
+        options.request.scenario = Some(scenario);
+        let plan = Plan::make(&Folder::at(dir.path()).unwrap(), &options).unwrap();
+        let listen = |id| TcpListener::bind(plan.layout.link_address(NodeId(id))).unwrap();
+        let _paused = Vec::from_iter((1..=280).map(listen));
+        let called_within = |eighths_of_silence: u32, can_do_without: bool| {
+            let mut check = PeerCheck::new(&plan, NodeId(0), Key::of(&plan));
+            for eighths in 0..=eighths_of_silence {
+                check.make_calls(&plan, plan.timing.silence / 8 * eighths, |_| can_do_without);
+            }
+            280 - check.queue.iter().filter(|it| it.first_dialled_at.is_none()).count()
+        };
+        assert_eq!(called_within(7, false), MIN_WINDOW);
+        assert_eq!(called_within(7, true), MAX_OPEN_CALLS);
+        assert_eq!(called_within(12, true), 280);
+    }
 }

@@ -93,7 +93,7 @@ pub(super) enum Message {
     Busy,
     /// The sender has sent all its outcomes up to here that the receiver keeps.
     Bookmark(Bookmark),
-    /// Tells a host whether its leaf is passing its outcomes on to another machine.
+    /// Tells a host or a leaf whether the sender is passing the outcomes from it on to another machine.
     Relaying(bool),
 }
 

@@ -66,7 +66,15 @@ impl Link {
     /// backup.
     pub fn report(&mut self, index: usize, state_machine: &mut StateMachine) {
         let Some((_, responses)) = &self.channels else { return };
-        match responses.try_recv() {
+        // A slow write leaves many signs of life ahead of its answer, and only the latest word counts.
+        let mut latest = responses.try_recv();
+        while matches!(latest, Ok(BackupResponse::Writing)) {
+            match responses.try_recv() {
+                Err(TryRecvError::Empty) => break,
+                next => latest = next,
+            }
+        }
+        match latest {
             Ok(response) => {
                 self.asked_at = matches!(response, BackupResponse::Writing).then(Instant::now);
                 if matches!(response, BackupResponse::Stored(_)) {
@@ -119,4 +127,39 @@ fn is_open(socket: &TcpStream) -> io::Result<bool> {
     let peeked = socket.peek(&mut [0]);
     socket.set_nonblocking(false)?;
     Ok(peeked.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Config;
+    use crate::state::{DurableState, Progress};
+
+    #[test]
+    fn one_report_finds_the_answer_behind_all_signs_of_a_slow_write() {
+        let config = Config {
+            dir: "".into(),
+            host: 0,
+            hosts: vec![0, 1],
+            backups: vec![1],
+            remote_backups: Vec::new(),
+            leaf: None,
+            fabric_id: 0,
+            resend_after_ns: 80,
+            give_up_after_ns: 1000,
+            token: String::new(),
+        };
+        let mut state_machine = StateMachine::new(config, DurableState::default());
+        let mut link = Link::new(1, Arc::new(|_| Err(io::ErrorKind::Unsupported.into())));
+        let (backup, responses) = mpsc::channel();
+        link.channels = Some((mpsc::channel().0, responses));
+        for is_done in [false, true] {
+            (0..20).for_each(|_| backup.send(BackupResponse::Writing).unwrap());
+            if is_done {
+                backup.send(BackupResponse::Stored(Progress::default())).unwrap();
+            }
+            link.report(0, &mut state_machine);
+            assert_eq!(link.asked_at.is_none(), is_done);
+        }
+    }
 }

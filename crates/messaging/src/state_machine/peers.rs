@@ -109,6 +109,7 @@ impl StateMachine {
         let pending = self.state.outbox.stream(stream).message(sequence);
         let retransmitter =
             self.retransmitters.get_mut(&stream).expect("it stays while it has datagrams out");
+        retransmitter.open_query.take_if(|id| *id == datagram_id);
         retransmitter.handle_sent(pending.map(|_| now_ns.saturating_add(wait_ns)), is_acked);
     }
 
@@ -217,6 +218,9 @@ impl StateMachine {
         for (id, sequence, contents) in due {
             let datagram_id = self.send(id, &contents);
             self.in_transport.insert(datagram_id, (id, sequence));
+            if matches!(contents, Contents::Query { .. }) {
+                self.retransmitters.entry(id).or_default().open_query = Some(datagram_id);
+            }
         }
     }
 

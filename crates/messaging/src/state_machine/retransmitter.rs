@@ -38,6 +38,8 @@ pub struct Retransmitter {
     is_owed_a_receipt: bool,
     /// The sequence number in the last query.
     queried: u64,
+    /// The id of that query's datagram, until the transport is done with it.
+    pub open_query: Option<u64>,
 }
 
 impl Retransmitter {
@@ -118,9 +120,10 @@ impl Retransmitter {
 
     /// A later message may take long to cross, and its progress does not count while a receipt is owed. So the
     /// receiver is asked again meanwhile, about the messages that the transport was done with at the last query.
+    /// Queries go one at a time, since the time for which a disk holds one up does not count.
     fn repeat_query(&mut self, stream: &Stream) -> Due {
         self.is_owed_a_receipt &= self.queried > stream.floor();
-        if !self.is_owed_a_receipt {
+        if !self.is_owed_a_receipt || self.open_query.is_some() {
             return Due::Messages(0..0);
         }
         self.deadline_ns = None;

@@ -52,11 +52,14 @@ impl StateMachine {
         for stream in streams {
             self.send_storing(stream);
         }
-        // Later messages could go on being held for ever, while the oldest gets nowhere.
+        // Later messages could go on being held for ever, while the oldest gets nowhere. A query is
+        // filed under the latest message that it asks about, and asks about all before that too.
         let oldest_held = self.held.values().flatten().filter_map(|effect| {
             let Effect::Datagram(datagram) = effect else { return None };
             let &(id, sequence) = self.in_transport.get(&datagram.datagram_id)?;
-            (sequence == self.state.outbox.stream(id).floor()).then_some(id)
+            let is_query = self.retransmitters.get(&id)?.open_query == Some(datagram.datagram_id);
+            let floor = self.state.outbox.stream(id).floor();
+            (sequence == floor || (is_query && sequence > floor)).then_some(id)
         });
         let wall = self.wall_clock(now_ns);
         for id in BTreeSet::from_iter(oldest_held) {

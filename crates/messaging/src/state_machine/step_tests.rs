@@ -489,3 +489,29 @@ fn a_message_whose_query_was_of_no_use_does_not_fail_behind_a_later_one_that_is_
     }
     assert_eq!(sender.outcomes(), [Delivered; 2]);
 }
+
+#[test]
+fn messages_do_not_fail_while_a_slow_disk_holds_up_the_query_about_them() {
+    let (mut sender, mut receiver) = (TestEndpoint::new(0), TestEndpoint::new(1));
+    let messages = sender.posts(&["a", "b"], 0).at(0);
+    let _lost_receipt = receiver.gets(&messages).at(0);
+    sender.has_sent(&messages, true).posts(&["c"], 0);
+    sender.state_machine.set_is_a_leaf_writing(true);
+    for now_ns in (RESEND_NS..3 * GIVE_UP_NS).step_by(10) {
+        sender.state_machine.decide(now_ns).unwrap();
+        assert!(sender.state_machine.release().unwrap().is_empty(), "at {now_ns} ns");
+    }
+    let held = sender.at(3 * GIVE_UP_NS);
+    sender.gets(&receiver.gets(&held).at(3 * GIVE_UP_NS)).at(3 * GIVE_UP_NS);
+    assert_eq!(sender.outcomes(), [Delivered; 3]);
+}
+
+#[test]
+fn a_query_is_not_repeated_until_the_transport_is_done_with_it() {
+    let mut sender = TestEndpoint::new(0);
+    let first = sender.posts(&["a"], 0).at(0);
+    let query = sender.has_sent(&first, true).at(RESEND_NS);
+    let later = sender.posts(&["b", "c"], 0).at(RESEND_NS);
+    assert!(sender.has_sent(&later[..1], true).at(3 * RESEND_NS).is_empty());
+    assert_eq!(sender.has_sent(&query, true).at(4 * RESEND_NS).len(), 1);
+}

@@ -602,3 +602,38 @@ fn a_load_of_many_blocks_of_outcomes_is_delivered_once_whatever_disks_return() {
     live.expect_whole_load();
     assert!(live.rows("deliveries").len() > 6000);
 }
+
+#[test]
+fn a_plane_that_leaves_the_machine_only_beyond_its_spine_carries_the_load_and_keeps_its_outcomes() {
+    // Hosts 0 and 1, leaf 9 and its spine 13 are on the second machine. Their leaf 6 and leaf 10 are on the first.
+    let scenario = "schemes = ['pfc-only']
+        servers = { count = 6, gpus = 1, domain = 1 }
+        topology = { kind = 'multi-plane', servers_per_leaf = 2, spines = 1, rate = '100Gbps' }
+        reads = [{ servers = '1', clients = '0', bytes = '10kB', count = 50, every = '20us' }]";
+    let live = Live::new(scenario, 2);
+    let (addresses, options) = (super::confirming::addresses(2), "--pace 300us");
+    let folders = [("machine-0", 0), ("machine-1", 1)];
+    let call = |args: &str| live.test_dir.call(&format!("live {args} --dir machine-1"));
+    let recorded = |table: &str, name: &str| {
+        let text = live.test_dir.call(&format!("export machine-1/record {table}")).exits(0).stdout;
+        column(&text, name)
+    };
+    live.up_on_machines(&addresses, &folders, options);
+    live.wait_for_simulated_time(50);
+    live.kill(6);
+    live.wait_for_clocks(&[0, 1], 3000);
+    call("down").exits(0);
+    let delivered_at = recorded("deliveries", "at_ns");
+    assert_eq!(delivered_at.len(), 50);
+
+    // Only leaf 10 can tell a replacement of the deliveries since leaf 6 died.
+    std::fs::remove_dir_all(live.test_dir.path("machine-1")).unwrap();
+    live.up_on_machines(&addresses, &folders, options);
+    live.wait_until_load_waits(0, true);
+    call("gone 0").exits(0);
+    [0, 1].into_iter().for_each(|host| live.wait_until_load_waits(host, false));
+    let resumed_at = live.node(0)["fabric_time_ns"].as_u64().unwrap() / 1000;
+    live.wait_for_clocks(&[0, 1], resumed_at.max(3000) + 500);
+    call("down").exits(0);
+    assert_eq!(recorded("deliveries", "at_ns"), delivered_at);
+}
