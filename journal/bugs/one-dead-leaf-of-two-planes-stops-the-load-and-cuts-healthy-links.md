@@ -12,6 +12,7 @@ A load runs only while its outcomes reach a keeper on another machine, and keepe
 
 If a leaf and all the switches next to it are on a host's machine, each of those switches passes the host's outcomes on to one neighbouring switch on another machine, its *outlet* (`crates/live/src/wiring.rs`, `node/outcomes.rs`).
 It tells the leaf whether it reaches that outlet, and whether it has heard all that the outlet has. The leaf passes both on to the host, with the messages that it already had for this.
+The word that there is a way out now follows the outcomes that came from there, so that a load cannot go on between the two.
 
 Another default placement would have been less code, and was rejected on paper. The placement is part of a fabric's fingerprint, so an existing fabric would refuse its own options and every replacement machine, and would keep the bug.
 To let the load run on without a copy on another machine would bring the double delivery back.

@@ -324,15 +324,19 @@ impl<'a> Outcomes<'a> {
     /// Sends each connected neighbour the outcomes that it keeps and has not been sent. A switch tells
     /// a host that these are all only once it has caught up itself. Two hosts would wait for each other.
     pub fn share(&mut self, links: &mut Links<'_>) {
+        self.send_unshared(links);
+        // A load may go on at this word, so it follows what the keepers beyond have told.
         if self.plan.can_load_be_taken_over() {
             self.tell_of_relaying(links);
         }
-        let is_untold = self.peers.values().any(|peer| peer.exchange.told_unheard.is_none());
-        let has_caught_up = is_untold && self.has_caught_up(links);
+        self.tell_of_unheard(links);
+    }
+
+    fn send_unshared(&mut self, links: &mut Links<'_>) {
         for neighbour in links.neighbours.iter_mut().filter(|it| it.joined_at().is_some()) {
             let Some(peer) = self.peers.get_mut(&neighbour.id) else { continue };
             let mut shared = std::mem::replace(&mut peer.exchange.shared, self.kept.len());
-            let (hosts, exchange, id) = (&peer.hosts, &peer.exchange, neighbour.id);
+            let (hosts, id) = (&peer.hosts, neighbour.id);
             let is_host = |&id: &NodeId| self.plan.fabric.topology.is_host(id);
             let is_wanted = |record: &&Record| {
                 hosts.contains(&record.node)
@@ -352,6 +356,16 @@ impl<'a> Outcomes<'a> {
                 }
                 shared = end;
             }
+        }
+    }
+
+    fn tell_of_unheard(&mut self, links: &mut Links<'_>) {
+        let is_untold = self.peers.values().any(|peer| peer.exchange.told_unheard.is_none());
+        let has_caught_up = is_untold && self.has_caught_up(links);
+        let is_host = |&id: &NodeId| self.plan.fabric.topology.is_host(id);
+        for neighbour in links.neighbours.iter_mut().filter(|it| it.joined_at().is_some()) {
+            let id = neighbour.id;
+            let Some(Peer { exchange, .. }) = self.peers.get(&id) else { continue };
             let is_leaf_switch = is_host(&neighbour.id) && !is_host(&self.node);
             let must_wait = exchange.told_unheard.is_none() && is_leaf_switch && !has_caught_up;
             if must_wait || exchange.unproven_since.is_some() || is_nobody(&exchange.told_unheard) {
