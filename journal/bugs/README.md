@@ -1271,6 +1271,10 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A capture of a live record blamed the build](capture-of-a-live-record-blames-the-build.md)
 - [A host that was said to be gone, and was only cut off, stayed so for good](host-that-was-only-cut-off-stays-gone.md)
 - [Reads refused one list of hosts for both servers and clients](reads-refuse-one-list-for-servers-and-clients.md)
+- [With two planes on two machines, one dead leaf stopped its hosts' load and made them hang up on their other leaf](one-dead-leaf-of-two-planes-stops-the-load-and-cuts-healthy-links.md)
+- [A restarted NIC waited one silence for every four silent hosts](restarted-nic-waits-a-silence-for-every-four-silent-hosts.md)
+- [Slow disks at a busy NIC and its backups delayed a message by the square of the write time](slow-disk-delays-a-busy-nic-by-the-square-of-its-write-time.md)
+- [A sender's slow disk failed a message after a short outage, if a second message followed it](slow-disk-fails-a-message-whose-query-it-holds-up.md)
 
 ## Tests, builds, reviews and documents
 

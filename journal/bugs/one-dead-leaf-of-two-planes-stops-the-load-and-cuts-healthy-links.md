@@ -20,6 +20,7 @@ To let the load run on without a copy on another machine would bring the double 
 ## Test
 
 `a_plane_that_leaves_the_machine_only_beyond_its_spine_carries_the_load_and_keeps_its_outcomes` in `crates/cli/tests/cli/live/load.rs` kills the leaf, and then replaces the hosts' machine.
+The check's own case delivers all 100 messages, with no link lost. Its case of a rack that `--place` puts on one machine with all its spines, whose replacement delivered the load again, now has one delivery.
 
 ## Cost
 

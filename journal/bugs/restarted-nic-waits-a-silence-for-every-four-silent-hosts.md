@@ -18,6 +18,7 @@ Other calls keep the narrow window. A caller cannot tell a paused host from an o
 ## Test
 
 `silent_hosts_are_called_all_but_at_once_only_if_the_nic_can_do_without_them` in `crates/live/src/node/peer_check.rs`.
+In single runs on a busy machine, the check's NIC served after 3 s, and `live up` of the 256 hosts took 20 s, against 21 s before.
 
 ## Cost
 

@@ -14,7 +14,7 @@ A backup says twice a second that it is writing. The NIC took one response from 
 
 ## Test
 
-`one_report_finds_the_answer_behind_all_signs_of_a_slow_write`, in the same file.
+`one_report_finds_the_answer_behind_all_signs_of_a_slow_write`, in the same file. In one run of the check's case, the first message was accepted after 24 s.
 
 ## Cost
 
