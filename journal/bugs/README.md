@@ -1275,6 +1275,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A restarted NIC waited one silence for every four silent hosts](restarted-nic-waits-a-silence-for-every-four-silent-hosts.md)
 - [Slow disks at a busy NIC and its backups delayed a message by the square of the write time](slow-disk-delays-a-busy-nic-by-the-square-of-its-write-time.md)
 - [A sender's slow disk failed a message after a short outage, if a second message followed it](slow-disk-fails-a-message-whose-query-it-holds-up.md)
+- [If `--place` put a rack and its spines on one machine, a replacement for it delivered the load again](load-is-delivered-twice-if-a-machine-has-a-rack-and-its-spines.md)
 
 ## Tests, builds, reviews and documents
 
