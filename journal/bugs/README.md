@@ -376,6 +376,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [Sampled runs without a spare core slowed down tenfold](sampled-runs-without-a-spare-core-slow-down-tenfold.md)
 - [The slowest token got the width of the mean token](slowest-token-gets-the-width-of-the-mean-token.md)
 - [The widths of halls ignored the scheme's parameters](widths-of-halls-ignore-the-schemes-parameters.md)
+- [A sampled read time got a sure pass, however far its windows disagreed](sampled-read-gets-a-sure-pass-however-far-its-windows-disagree.md)
 
 ## Metrics, verdicts, causes and pages
 
@@ -562,6 +563,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [The table of `run` cut the load's name out of a requirement](table-of-run-cuts-the-loads-name-out-of-a-requirement.md)
 - [Too few credits were blamed on the line rate](too-few-credits-are-blamed-on-the-line-rate.md)
 - [The worst seed was shown as exact beside estimated seeds](worst-seed-is-shown-as-exact-beside-estimated-seeds.md)
+- [`compare` left out a scenario's only scheme in silence](compare-says-nothing-differs-if-the-scenario-has-another-scheme.md)
 
 ## Sweeps, searches and advice
 
@@ -672,6 +674,8 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [`--survive link` cut only a job's checkpoint](survive-link-cuts-only-the-checkpoint-and-misses-nccls-timeout.md)
 - [`--survive link` never cut the second table of reads](survive-link-never-cuts-the-second-table-of-reads.md)
 - [`tune` tried ECN thresholds beyond the buffer](tune-tries-thresholds-beyond-the-buffer.md)
+- [A design that asked for 60 seeds got 5 beside one with automatic seeds](design-that-asks-for-60-seeds-gets-fewer-beside-an-automatic-one.md)
+- [The suggested command for more seeds was refused](suggested-command-for-more-seeds-is-refused.md)
 
 ## Imports, exports and calibration
 
@@ -795,6 +799,9 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A SimAI topology of A100s got the tuner of a Hopper](simai-topology-of-a100s-gets-hoppers-tuner.md)
 - [A switch got the table of headroom of another model](switch-gets-the-headroom-table-of-another-model.md)
 - [A switch whose model has no preset got another switch's chip](switch-without-a-preset-gets-another-switchs-chip.md)
+- [`calibrate` did not count NICs with names such as `rocep24s0`](calibrate-halves-nics-if-the-list-of-hcas-has-udev-names.md)
+- [`spine1` was given the file of `storage-spine1`](config-of-another-hostname-goes-to-the-switch-in-its-files-name.md)
+- [A server with ports from `nic1` lost its GPUs if it lacked a cable](server-with-ports-from-nic1-that-lacks-a-cable-loses-its-gpus.md)
 
 ## Python, the library and plug-ins
 

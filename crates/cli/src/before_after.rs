@@ -98,6 +98,10 @@ pub fn compare<'a, 'b>(
     let known =
         [read(operands[0], &made_here, &mut notes)?, read(operands[1], &made_here, &mut notes)?];
     let [before, after] = simulate_the_rest(operands, known, options)?;
+    for (operand, side) in operands.into_iter().zip([&before, &after]) {
+        let Operand::Scenario(scenario) = operand else { continue };
+        notes.extend(note_on_schemes_not_run(scenario, side));
+    }
     let mut differences = Differences::of(&before, &after).map_err(refusal)?;
     differences.notes.splice(..0, notes);
     let compared = Compared { differences, page: options.out.as_ref().map(|dir| dir.join(PAGE)) };
@@ -194,6 +198,19 @@ fn under_schemes_of(scenario: &Scenario, known: &Known) -> Scenario {
         }
     }
     builder.schemes(labels).load().unwrap_or_else(|_| scenario.clone())
+}
+
+/// A scenario's change may be all in its schemes, so a `side` that has none of them must say so.
+fn note_on_schemes_not_run(scenario: &Scenario, side: &Side) -> Option<String> {
+    let own = scenario.schemes();
+    side.runs.iter().all(|it| !own.contains(&it.summary.scheme)).then(|| {
+        format!(
+            "{} was run under the other side's schemes, and not under its own. To compare those, \
+             add `--scheme {}`.",
+            scenario.name(),
+            own.join(",")
+        )
+    })
 }
 
 /// Runs the `operands` that are not `known`. Both are checked before either is begun.

@@ -152,7 +152,13 @@ fn before_gaps(
     let core = subject.core(figure, ends, true).map(Figure);
     let evidence = Evidence { core, network_share: subject.network_share(), spread, is_tested };
     (source.evidence, source.confidence) = (Some(evidence), width.map(|it| it.confidence));
-    let [low, high] = width.map_or([0.0, f64::INFINITY], |it| evidence.ends(it));
+    let [mut low, mut high] = width.map_or([0.0, f64::INFINITY], |it| evidence.ends(it));
+    // The fluid engine's rows were measured mostly without windows, and an untested figure is no surer than a tested one.
+    let of_tested =
+        Width::of((Engine::Sampled, subject.metric_of_width()), run.estimation.as_deref());
+    if let Some([least, most]) = of_tested.filter(|_| spread > 0.0).map(|it| evidence.ends(it)) {
+        (low, high) = (low.min(least), high.max(most));
+    }
     // A peak is one moment's meeting of bursts, which need not meet with packets. Only a window can show that they do.
     let is_unseen_peak = sampled.is_none() && subject.metric.unit() == Unit::Bytes;
     ([if is_unseen_peak { 0.0 } else { low }, high], Some(figure))

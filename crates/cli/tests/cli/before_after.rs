@@ -307,6 +307,7 @@ fn a_scenario_runs_under_schemes_of_the_folder_that_it_does_not_list() {
         json!(pairs),
         json!([["dctcp-plugin", "dctcp-plugin", none], ["swift", "swift", none]])
     );
+    assert!(all["notes"].to_string().contains("add `--scheme dcqcn,hpcc`"), "{all:#}");
     assert_eq!(keys(&all["settings"]), ["nic.qps"]);
 }
 

@@ -432,6 +432,8 @@ fn no_rate_is_fitted_to_a_test_that_cannot_be_repeated() {
         ("NCCL_ALGO=$algo", "does not show which NCCL_ALGO"),
         ("NCCL_ALGO=NVLSTree", "ran with NCCL_ALGO=NVLSTree"),
         ("NCCL_ALGO=Ring -x NCCL_IB_HCA=mlx5_0,mlx5_1", "ran with NCCL_IB_HCA"),
+        ("NCCL_ALGO=Ring -x NCCL_IB_HCA=ibp24s0,ibp64s0", "ran with NCCL_IB_HCA"),
+        ("NCCL_ALGO=Ring -x NCCL_IB_HCA==rdma0", "ran with NCCL_IB_HCA"),
         ("NCCL_ALGO=Ring -x NCCL_P2P_DISABLE=1", "ran with NCCL_P2P_DISABLE"),
     ] {
         let found =

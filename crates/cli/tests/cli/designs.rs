@@ -383,3 +383,15 @@ fn designs_that_pass_have_as_many_seeds_as_any_other() {
         "{said:#}"
     );
 }
+
+#[test]
+fn a_design_keeps_its_count_of_seeds_beside_one_with_automatic_seeds() {
+    let test_dir = three_designs("");
+    test_dir.write("two.toml", format!("seeds = 12\n{}", design(2)));
+    test_dir.write("four.toml", format!("seeds = 'auto'\n{}", design(4)));
+    let said = verdict(&test_dir, "two.toml four.toml --out o");
+    for design in said["designs"].as_array().unwrap() {
+        let seeds = design["verdict"]["standings"][0]["seeds"].as_array().unwrap();
+        assert_eq!(seeds.len(), 12, "{said:#}");
+    }
+}

@@ -238,3 +238,19 @@ fn no_estimate_is_sure_under_a_profile_that_validation_has_not_had() {
     ended.prints("validated");
     assert_eq!(judged(&test_dir, "read_p99"), ["unsure", "fluid"]);
 }
+
+/// With packets, the median of these reads is 670 to 980 µs.
+#[test]
+fn windows_that_disagree_leave_an_untested_figure_unsure() {
+    let test_dir = TestDir::on_default_hardware(
+        "schemes = ['hpcc']
+         topology = { kind = 'star', hosts = 32, rate = '25Gbps' }
+         reads = [{ servers = '1-15', clients = '0', count = 500, bytes = '256B', within = '3ms' }]
+         training = [{ ranks = '0-15', bytes = '16MiB', collective = 'all-to-all' }]
+         requirements.read_p50 = 'under 400us'",
+    );
+    let flags = "--coverage 10% --set max_exact_work=0 --seeds 3";
+    test_dir.call(&format!("run scenario.toml {flags} --out o")).exits(0);
+    let runs = &crate::harness::report(&test_dir, "")["scope"]["runs"];
+    assert!(runs.as_array().unwrap().iter().all(|it| it["mark"] == "unsure"), "{runs:#}");
+}

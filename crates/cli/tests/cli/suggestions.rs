@@ -46,3 +46,12 @@ fn the_command_for_another_engine_keeps_a_scenario_whose_path_names_an_engine() 
     let said = json(&test_dir, "run engine=fluid/s.toml --engine fluid --out o");
     assert_eq!(suggested(&said), "run engine=fluid/s.toml --engine sampled");
 }
+
+#[test]
+fn the_command_for_more_seeds_runs_although_an_earlier_scheme_had_other_settings() {
+    let test_dir = TestDir::with_scenario(&RARE_COLLISION.replace("130us", "1s"));
+    test_dir.call("run scenario.toml --scheme hpcc --set nic.qps=2 --out o").exits(0);
+    let said = json(&test_dir, "run scenario.toml --scheme dcqcn --out o");
+    assert!(suggested(&said).contains("--seeds"), "{said:#}");
+    test_dir.call(suggested(&said)).exits(0);
+}

@@ -197,31 +197,25 @@ impl Devices {
         let counts = hosts.iter().filter(|it| may_be_server(it)).counts_by(|it| it.ports.len());
         let usual = counts.into_iter().max_by_key(|&(nics, count)| (count, nics)).map(|it| it.0);
         let nics = last_nic.map(|it| it.1 + 1).or(usual);
+        let is_whole = |host: &Device| may_be_server(host) && Some(host.ports.len()) == nics;
+        let of_whole = hosts.iter().find(|it| is_whole(it)).map(|it| it.ports.clone());
+        let of_whole = of_whole.filter(|ports| ports.iter().all(|it| part_at(it).is_some()));
         let (mut servers, mut multi_homed) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for host in hosts.into_iter().chain(plain) {
-            let is_guessed = may_be_server(host) && Some(host.ports.len()) == nics;
+            // Ports that are named for their NICs show which cables a server lacks.
+            let all = of_whole.as_ref().filter(|all| host.ports.iter().all(|it| all.contains(it)));
+            let is_guessed = is_whole(host) || may_be_server(host) && all.is_some();
             if host.is_said_to_be_server().unwrap_or(is_guessed) && has_port_names(host) {
                 let parts = (0..).map(|number| ("nic", number));
-                host.parts = host.ports.iter().cloned().zip(parts).collect();
-                host.role = Role::Server;
-                servers.entry(host.ports.len()).or_default().push(&host.name);
+                let all = all.unwrap_or(&host.ports).clone();
+                let cabled = all.iter().cloned().zip(parts).filter(|it| host.ports.contains(&it.0));
+                (host.role, host.parts) = (Role::Server, cabled.collect());
+                servers.entry(all.len()).or_default().push(&host.name);
             } else if host.ports.len() > 1 {
                 multi_homed.push(&host.name);
             }
         }
-        for (nics, servers) in servers {
-            notes.assumed(format!(
-                "A host with {} is a server with {}, each with its own NIC, in the order of the ports' \
-                 names: {}.",
-                counted(nics, "cable"),
-                counted(nics, "GPU"),
-                some_of(servers)
-            ));
-        }
-        if !multi_homed.is_empty() {
-            let hosts = some_of(multi_homed);
-            notes.assumed(format!("Each of these hosts has one NIC with several ports: {hosts}."));
-        }
+        note_guesses(servers, multi_homed, notes);
     }
 
     /// Groups the switches into networks, and finds a separate storage network if there is one.
@@ -338,6 +332,27 @@ fn part_at(port: &str) -> Option<Part> {
         None => return None,
     };
     Some((kind, number.parse::<u16>().ok()?.into()))
+}
+
+/// Notes the hosts that were taken for `servers`, by their count of NICs, and those that were not.
+fn note_guesses(
+    servers: BTreeMap<usize, Vec<&String>>,
+    multi_homed: Vec<&String>,
+    notes: &mut Notes,
+) {
+    for (nics, servers) in servers {
+        notes.assumed(format!(
+            "A host with {} is a server with {}, each with its own NIC, in the order of the ports' \
+                 names: {}.",
+            counted(nics, "cable"),
+            counted(nics, "GPU"),
+            some_of(servers)
+        ));
+    }
+    if !multi_homed.is_empty() {
+        let hosts = some_of(multi_homed);
+        notes.assumed(format!("Each of these hosts has one NIC with several ports: {hosts}."));
+    }
 }
 
 /// Returns whether a host's `port` has a name that may be taken for that of a server's NIC.

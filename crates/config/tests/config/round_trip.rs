@@ -99,3 +99,37 @@ fn a_server_that_lacks_a_cable_comes_back_with_each_other_cable_at_its_own_gpu()
         assert_eq!(cabled(&Imported::of(&[("a", &graph)])), cabled(&first));
     }
 }
+
+#[test]
+fn a_server_whose_ports_count_from_one_stays_a_server_without_a_cable() {
+    let ends = (0..24).filter(|&it| it != 18);
+    let cables = ends.map(|it| format!("dgx{}:nic{} -- leaf:swp{};", it / 8, it % 8 + 1, it + 1));
+    let imported = Imported::of(&[("a", &format!("graph {{ {} }}", String::from_iter(cables)))]);
+    let topology = &imported.fabric.topology;
+    assert!(topology.hosts().map(|it| topology.has_nic(it)).eq((0..24).map(|it| it != 18)));
+}
+
+#[test]
+fn a_file_that_is_called_after_its_hostname_is_not_for_a_switch_whose_name_is_part_of_that() {
+    let config = |name: &str, pool: u64| {
+        serde_json::json!({
+            "DEVICE_METADATA": { "localhost": { "hostname": name } },
+            "PORT": { "Ethernet0": { "speed": "100000" }, "Ethernet4": { "speed": "100000" } },
+            "BUFFER_POOL": { "ingress_lossless_pool": { "type": "ingress", "mode": "dynamic", "size": pool.to_string() } },
+        })
+        .to_string()
+    };
+    let graph = "graph { a:eth0 -- leaf1:Ethernet0; b:eth0 -- leaf2:Ethernet0; \
+                 leaf1:Ethernet4 -- spine1:Ethernet0; leaf2:Ethernet4 -- spine1:Ethernet4 }";
+    let [one, two, other] =
+        [("leaf1", 12_000_000), ("leaf2", 12_000_000), ("storage-spine1", 3_000_000)]
+            .map(|it| config(it.0, it.1));
+    let files = [
+        ("t.dot", graph),
+        ("leaf1.json", &one),
+        ("leaf2.json", &two),
+        ("storage-spine1.json", &other),
+    ];
+    let settings = |files: &[(&str, &str)]| Imported::of(files).fabric.settings.switch.clone();
+    assert_eq!(settings(&files), settings(&files[..3]));
+}

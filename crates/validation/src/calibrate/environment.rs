@@ -145,9 +145,12 @@ fn is_modelled(allowed: Algorithms, operation: Operation) -> bool {
 fn listed_nics(list: &str) -> Option<usize> {
     let names = list.trim_start_matches('=').split(',').filter_map(|it| it.split(':').next());
     let names = BTreeSet::from_iter(names);
-    let is_numbered =
-        |name: &&str| name.rsplit_once('_').is_some_and(|it| it.1.parse::<u32>().is_ok());
-    (!list.starts_with('^') && names.iter().all(is_numbered)).then_some(names.len())
+    // Whole names end in a device's number, as `mlx5_0` does, or in its slot or function, as `rocep24s0` does.
+    let is_whole = |name: &&str| {
+        name.rsplit_once(['_', 's', 'f']).is_some_and(|it| it.1.parse::<u32>().is_ok())
+    };
+    let is_exact = list.starts_with('=') || names.iter().all(is_whole);
+    (!list.starts_with('^') && is_exact).then_some(names.len())
 }
 
 /// Returns a note on the variables of a `test`, if it has any.

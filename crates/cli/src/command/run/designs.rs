@@ -110,7 +110,8 @@ fn on_most_seeds(options: Options, designs: &[(String, Scenario)]) -> Options {
     });
     match counts.collect::<Option<Vec<_>>>() {
         Some(counts) => options.seeds(counts.into_iter().max().unwrap_or(1)),
-        None => options.auto_seeds(),
+        // Each then has its own count, and those that pass get the rest afterwards.
+        None => options,
     }
 }
 

@@ -116,14 +116,16 @@ impl NextStep {
         }
         if let Some(count) = more_seeds(verdict).filter(|_| can_run_chosen) {
             let purpose = "to see whether that holds on more seeds";
-            let schemes = if known.iter().all(is_own) { schemes } else { &known };
+            let are_all_own = known.iter().all(is_own);
+            let schemes = if are_all_own { schemes } else { &known };
             let words = again("run", schemes, seeds(Some(SeedCount::Fixed(count))));
-            // A cluster reuses what it has by itself.
-            return match args.cluster {
-                Some(_) => Self::new(purpose, words),
-                None => {
-                    Self { purpose: purpose.to_owned(), ..Self::resume(words, args, results.dir()) }
-                }
+            // A cluster reuses what it has by itself, and another command's runs may have other inputs.
+            if args.cluster.is_some() || !are_all_own {
+                return Self::new(purpose, words);
+            }
+            return Self {
+                purpose: purpose.to_owned(),
+                ..Self::resume(words, args, results.dir())
             };
         }
         let has_usual = verdict.schemes.iter().any(|it| it.scheme == USUAL_SCHEME);

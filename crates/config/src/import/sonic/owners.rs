@@ -1,7 +1,7 @@
 //! Decides which switch each of SONiC's files is for. A file never goes to a switch that it only resembles.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use itertools::Itertools;
 
@@ -51,7 +51,7 @@ fn by_hostname(file: &File, devices: &DeviceNames) -> Result<Option<String>, Err
     let Some(name) = &file.hostname else { return Ok(None) };
     let (fitting, path) = (devices.fitting(name), &file.source.path);
     let (what, found) = match fitting[..] {
-        [] => ("the path of this file".to_owned(), devices.in_path(path)),
+        [] => ("the path of this file".to_owned(), devices.in_path(&without_name(path, name))),
         [only] => return Ok(Some(only.clone())),
         _ => {
             let both =
@@ -60,6 +60,15 @@ fn by_hostname(file: &File, devices: &DeviceNames) -> Result<Option<String>, Err
         }
     };
     Ok(only_one(file.source, &what, found)?.or_else(|| Some(name.clone())))
+}
+
+/// A file that is called after its own `hostname` names no other device by that, though `spine1` is a word of
+/// `storage-spine1`. So only its folder is left to go by.
+fn without_name(path: &Path, hostname: &str) -> PathBuf {
+    match are_alike(&own_part_of_name(path), hostname) {
+        true => path.with_file_name("config_db.json"),
+        false => path.to_owned(),
+    }
 }
 
 /// Refuses a `source` if `what` identifies it fits several `devices`.
