@@ -4,7 +4,9 @@ These have no script in `known-issues/` yet. The pages from 700 on also say whic
 
 ## After the fixes since 265ee6e6
 
-### Tests that changed, and have had no second reader
+### Tests that changed
+
+A second reader found those of estimates less strict, where their behaviour is gone. The flowlet test of `full_coverage.rs` and two of `gaps.rs` now pass through a gap that takes every bound away.
 
 - `packets_contradict_no_sure_mark_under_drawn_settings_and_faults` demanded that a third of the marks are decided. That is now an expected failure, with a floor of a tenth ([journal 1733](1733-what-sure-marks-cost.md)).
 - Tests of estimates whose behaviour is gone were rewritten: `unequal_paths.rs`, and one each in `exact.rs` and `engines.rs`. Two in `gaps.rs` and two in `full_coverage.rs` have other inputs.
@@ -27,6 +29,10 @@ These have no script in `known-issues/` yet. The pages from 700 on also say whic
 - An incast that starts in batches of eight or more is reported as several. A `bit_errors` fault that never begins changes a run with selective repeat, which may skew the control of `[failures]`. NSCC's stamps may wrap with hops of 900 ms.
 - Under `drop` or `forward`, a brief storm on a ring that is just locking gives no report of a deadlock. `best_possible` leaves out PCIe and `nic.efficiency` on a host's way out.
 - The cuts of `advise --survive link` are a sample. Brute force was run only on two tiers, and went up to 10% beyond a confirmed figure.
+- `calibrate` fits a low efficiency to a test with `NCCL_IB_HCA=^…` or `NCCL_MAX_NCHANNELS=2`, and takes a command that is commented out for the test's own. One head node with a port `nic0` makes plain hosts of servers whose ports count from 1.
+- Under TIMELY at full coverage, one `write_p99` was 1.2 to 8.9 ms where packets give 0.44 ms. `training.iteration_p99` is a metric, but is refused as a requirement. A pipelined broadcast gives its last iteration the whole pipeline's latency.
+- Memory grows with finished runs: 900 tiny seeds under a limit of 130 MB are admitted, and then stopped. One oversized run sets the expected memory of its whole sweep. `oom_kill` counts the whole machine.
+- Many crashes or freezes of a host that computes can still use up the test of cycles. If `--place` puts a rack, its spines and all their neighbours on one machine, a replacement can deliver the load again.
 - A report holds about 550 bytes for each QP and 500 for each read. Many `[[reads]]` or `[switch.named]` tables are slow ([journal 1891](1891-one-limit-on-memory.md)).
 - Python's `open` of a fetched sweep or of a folder of `compare` gives only some runs. A plug-in may get an extra `on_rtt`, and `conformance` calls `on_trim` with `is_trimmed` false. `runs list --limit 0` lists one run.
 - A cluster of c35146c9 without results needs `init --force`. `cluster setup` on a full disk cannot be repeated. `make_room` measures only the store's disk. `change-token` exits with 0 while a paused server has the earlier token.

@@ -485,3 +485,4 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1590 [The manual and its promises, from outside](1590-the-manual-and-its-promises-from-outside.md)
 - 1600 [The last check from outside, at commit cf163d05](1600-the-last-check-from-outside.md)
 - 1570 [The comparisons, after the new packet core](1570-the-comparisons-after-the-new-core.md)
+- 1930 [Outside checks of the fixes since 265ee6e6](1930-outside-checks-of-the-fixes.md)

@@ -14,7 +14,8 @@ Jobs are grouped by their text without its seed. Each group is loaded once, and 
 
 ## Test
 
-`the_seeds_of_one_scenario_are_loaded_together_and_each_gets_the_text_of_its_command`. Memory and time were checked with the script that found it.
+`the_seeds_of_one_scenario_are_loaded_together_and_each_gets_the_text_of_its_command`. With the script that found it, the first run begins after 1 s, and a server peaks at 352 MB.
+That is still over the script's limit, because loading this scenario once takes 274 MB, as it does in `describe`. So the script stays among the known issues.
 
 ## Cost
 
