@@ -1139,6 +1139,10 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A refused resume of designs moved the first design's runs](refused-resume-of-designs-takes-the-first-designs-runs-apart.md)
 - [A repeated fetch overwrote a changed table of a result without tables](repeated-fetch-overwrites-a-changed-table-of-a-metrics-only-result.md)
 - [An upgrade made every server hold a large scenario once for each run](upgrade-makes-every-server-hold-a-large-scenario-once-for-each-run.md)
+- [A run on a cluster was refused only after it had removed a local folder's verdict](refused-run-on-a-cluster-removes-a-local-folders-verdict.md)
+- [A run that waited for memory stopped every other sweep on its worker](run-that-waits-for-memory-stops-every-other-sweep-on-its-worker.md)
+- [A run waited a minute for memory beside an idle worker](run-waits-a-minute-for-memory-beside-an-idle-worker.md)
+- [SIGUSR1 to all of a worker's processes crashed its runs](sigusr1-to-all-of-a-workers-processes-crashes-its-runs.md)
 
 ## The live fabric
 

@@ -18,4 +18,4 @@ On a cluster, the plan accepts a folder that has a result of the same inputs and
 
 ## Cost
 
-A folder with a local result of the same inputs is refused only when the cluster's run has ended. It is left as it is.
+A folder with a local result of the same inputs is refused only when the cluster's run has ended. It is left as it is. That refusal came too late, which was [a bug of its own](refused-run-on-a-cluster-removes-a-local-folders-verdict.md).

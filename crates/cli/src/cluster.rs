@@ -4,8 +4,9 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use fabric_cluster::api::{Follow, JobOptions, MAX_FOLLOWERS, Sweep};
+use fabric_cluster::api::{Follow, JobOptions, MAX_FOLLOWERS, Sweep, VerifyRun};
 use fabric_cluster::{Fetched, Hash, Kind, Remote};
+use fabric_records::Run;
 use fabric_study::{Batch, BatchControl, JobFactory, Key, Outcome, PlannedRun, Retention, Runner};
 
 use crate::backend::RunFolders;
@@ -38,6 +39,32 @@ impl Cluster {
         self.0.client.job_options.is_metrics_only = retention == Retention::Metrics;
         self.0.client.is_interactive = false;
         self.0
+    }
+
+    /// Refuses any of the `planned` runs whose folder exists, unless that has the cluster's very result, intact.
+    pub fn ensure_fetched(&self, planned: &[&PlannedRun], options: &Options) -> Result<()> {
+        let (remote, factory) = (&self.0, JobFactory::default());
+        let control =
+            BatchControl { on_progress: &|_| (), should_stop: &options.cancellation.stop_flag() };
+        for run in planned.iter().filter(|run| run.dir.symlink_metadata().is_ok()) {
+            let key = factory.job(&run.scenario, &run.label, run.seed).key().into();
+            let record = remote
+                .wait_unless_stopped(remote.client.call(&VerifyRun { run: key }), &control)
+                .ok_or_else(|| Error::Cancelled("no run was begun".into()))?;
+            let result = match record {
+                Err(error) if matches!(error.kind, Kind::NotFound | Kind::Gone) => None,
+                record => record?.result,
+            };
+            let is_intact = || Run::open(&run.dir).is_ok_and(|it| it.verify().is_ok());
+            // The fetch completes a folder that lacks the tables.
+            if !result.is_some_and(|it| it.is_in(&run.dir) && (it.is_metrics_only || is_intact())) {
+                let exists = fabric_records::Error::Exists(run.dir.clone());
+                return Err(Error::InvalidInput(format!(
+                    "{exists}, and is no intact copy of a result that the cluster has; give another --out"
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Has the cluster do the `planned` runs as one batch, and fetches the folders of those that it did from

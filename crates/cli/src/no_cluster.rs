@@ -26,6 +26,10 @@ impl Cluster {
         match self {}
     }
 
+    pub fn ensure_fetched(&self, _: &[&PlannedRun], _: &Options) -> Result<()> {
+        match *self {}
+    }
+
     pub fn run_and_fetch(
         self,
         _: &[PlannedRun],

@@ -185,6 +185,10 @@ impl ComparisonPlan {
         let backend = Backend::open(&self.options)?;
         let (out, round) = (self.out.path(), &self.runs[first..]);
         ensure_room_for_report(out)?;
+        if let (Backend::Cluster(cluster), 0) = (&backend, first) {
+            let all = Vec::from_iter(round.iter().chain(self.reserve.iter().flatten()));
+            cluster.ensure_fetched(&all, &self.options)?;
+        }
         let earlier_stages = stages(round);
         let runs = round.iter().zip(&earlier_stages);
         let to_do = runs.filter(|(_, stage)| **stage != Stage::Ended).map(|(run, _)| &*run.dir);
@@ -275,7 +279,7 @@ fn ensure_usable(dir: &Path, may_exist: bool) -> Result<()> {
 }
 
 /// Refuses the folder of a `run` on a cluster, unless it has a result of the same inputs, as when the command is
-/// repeated. The fetch then checks that it is the cluster's very result.
+/// repeated. Before any run begins, the cluster is asked whether it is its very result.
 fn ensure_absent_or_fetched(run: &PlannedRun) -> Result<()> {
     let job = || JobFactory::default().job(&run.scenario, &run.label, run.seed);
     if run.dir.symlink_metadata().is_err()

@@ -13,7 +13,7 @@ use fabric_model::Census;
 use fabric_model::settings::Engine;
 use fabric_records::Run;
 use fabric_study::{InputFile, Job, MeasuredRun, PreparedRun, Recovery, encoded_analysis};
-use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
 use tokio::sync::watch;
 
 use super::checkpoints::ServerCheckpoints;
@@ -64,7 +64,7 @@ pub fn run_attempt(dir: &Path, start_pool: impl FnOnce(usize) -> bool) -> Result
     let ((sender, further_folders), (for_run, for_windows)) = (channel(), Default::default());
     let (cluster, should_stop) = (watch::Sender::new(task.cluster.clone()), Arc::default());
     // A terminal, Slurm and systemd may signal all of a worker's processes at once.
-    for signal in [SIGTERM, SIGINT] {
+    for signal in [SIGTERM, SIGINT, SIGUSR1] {
         signal_hook::flag::register(signal, Arc::clone(&should_stop)).map_err(local)?;
     }
     let should_end_turn = Arc::default();

@@ -108,13 +108,13 @@ fn under_way(run: &RunRecord) -> usize {
 
 #[test]
 fn a_worker_that_is_told_to_stop_stores_a_checkpoint_even_if_its_runs_get_the_signal_too() {
-    for signals_all in [false, true] {
+    for (how, signals_all) in [(Signal::TERM, false), (Signal::TERM, true), (Signal::USR1, true)] {
         let cluster = with_a_long_scenario();
         let first = cluster.start(WORKER);
         let run = cluster.start("run long.toml --checkpoint-every 1h --out there");
         cluster.wait_for_progress();
         let process = child_of(first.child.id()).filter(|_| signals_all);
-        [first.child.id()].into_iter().chain(process).for_each(|pid| signal(pid, Signal::TERM));
+        [first.child.id()].into_iter().chain(process).for_each(|pid| signal(pid, how));
         first.wait().exits(0);
 
         let _second = cluster.start(WORKER);

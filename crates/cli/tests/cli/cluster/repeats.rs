@@ -42,6 +42,26 @@ fn a_command_goes_on_in_a_folder_that_has_some_of_its_results_and_in_no_other() 
 }
 
 #[test]
+fn a_folder_with_a_result_that_the_cluster_lacks_is_refused_before_anything_is_done() {
+    let cluster = Cluster::new("--servers 1 --workers 1");
+    let run = "run scenario.toml --scheme hpcc --out o";
+    cluster.test_dir.call(&format!("{run} --seed 2 --seeds 2")).exits(0);
+    let contents = || {
+        let verdict = fs::read(cluster.test_dir.path("o/verdict.json")).ok();
+        (["o", "o/hpcc"].map(|it| names_in(&cluster.test_dir.path(it))), verdict)
+    };
+    let before = contents();
+    cluster.call(&format!("{run} --seeds 3")).exits(2).complains("give another --out");
+    assert_eq!((contents(), cluster.runs().len()), (before, 0));
+
+    let run = "run scenario.toml --scheme hpcc --out fetched";
+    cluster.call(&format!("{run} --seeds 1")).exits(0);
+    cluster.call(&format!("runs delete {}", cluster.runs()[0].key)).exits(0);
+    cluster.call(&format!("{run} --seeds 2")).exits(2).complains("give another --out");
+    assert!(cluster.runs().is_empty());
+}
+
+#[test]
 fn a_server_that_drops_its_copy_of_a_file_as_it_serves_it_does_not_call_that_missing() {
     let cluster = Cluster::with_workers(0);
     cluster.queue_run();

@@ -302,6 +302,24 @@ fn every_owner_whose_run_fits_gets_a_turn_at_cores_and_memory() {
 }
 
 #[test]
+fn small_runs_go_on_while_a_large_one_waits_for_the_memory_of_long_windows() {
+    let mut world = World::new(1);
+    let worker = world.add_worker(3, 1.0, 1000);
+    let large = Shape { megabytes: 600, ..Shape::packets(5.0) };
+    world.submit("ann sweep", Shape { kind: Kind::Sampled, windows: (3, 500.0), ..large });
+    (0..500).for_each(|_| _ = world.submit("cy sweep", Shape::packets(1.0)));
+    world.run_for(30.0);
+    let waiting = world.submit("bob run", large);
+    world.run_for(20.0);
+    let commits = |world: &World| world.runs.values().map(|it| it.commits).sum::<usize>();
+    let before = commits(&world);
+    world.run_for(20.0);
+    let mut tasks = world.workers[&worker].tasks.iter();
+    assert!(tasks.any(|(id, it)| id.run == waiting && it.process.is_none()));
+    assert!(commits(&world) >= before + 5, "{} after {before}", commits(&world));
+}
+
+#[test]
 fn runs_at_full_coverage_that_take_turns_end_in_little_more_than_twice_their_time() {
     let shape = Shape { kind: Kind::FullCoverage, windows: (250, 0.5), ..Shape::packets(25.0) };
     let [alone, together] = [&["ann run"][..], &["ann run", "bob run"]].map(|sweeps| {

@@ -213,9 +213,10 @@ impl World {
             return false;
         };
         let Some(assignment) = self.claim(id, &worker.status, &room) else {
-            let is_held_back = !room.lenders.is_empty() || !room.too_large.is_empty();
+            let is_held_back = !room.lenders.is_empty();
             let has_waited = self.mirror.queue.turns().any(|it| {
                 it.waited.as_secs_f64() >= 2.0 * STEP
+                    && !room.too_large.contains(&it.sweep)
                     && !self.mirror.queue.is_split(it.sweep)
                     && self.mirror.is_eligible(it.run, &worker.status)
             });

@@ -21,6 +21,9 @@ const RUN_FOR_STARTS: u32 = 4;
 const WORTH_A_CHECKPOINT: Duration = Duration::from_secs(2);
 /// An owner whose turn it is borrows again within this time, if their last run was short and they have more.
 const TURN_LAPSES_AFTER: Duration = Duration::from_secs(2);
+/// A run that cannot be handed on frees its memory only by ending. Others wait for that until it is this old, so that a
+/// sweep of short ones keeps no large run out.
+const MAY_END_SOON_FOR: Duration = Duration::from_secs(10);
 
 pub(super) const TURN_IS_OVER: Departure =
     Departure(Cause::Released, "it was handed on, since another run's turn had come");
@@ -218,6 +221,12 @@ impl Attempt {
 
     pub(super) fn can_lend(&self) -> bool {
         self.cores > 0 && !self.is_lending() && !self.is_leaving()
+    }
+
+    /// Whether its memory is worth waiting for.
+    pub(super) fn can_lend_memory(&self) -> bool {
+        let can_leave = self.has_checkpoints && self.order() != Some(Order::Stay);
+        can_leave || self.part == Part::Helper || clock::since(self.began) < MAY_END_SOON_FOR
     }
 
     /// Whether it would use cores that are idle.

@@ -198,10 +198,13 @@ impl WorkerState {
             }
         }
         let present = Vec::from_iter(self.live().map(|(id, _)| id.run));
+        let staying = self.live().filter(|(_, it)| !it.can_lend_memory());
+        let staying = Vec::from_iter(staying.map(|(id, _)| id.run));
         for attempt in self.attempts.values_mut().filter(|it| it.phase == Phase::AwaitingMemory) {
+            let waits_in_vain = attempt.awaits.iter().any(|run| staying.contains(run));
             if attempt.awaits.iter().all(|run| !present.contains(run)) {
                 attempt.start();
-            } else if clock::since(attempt.began) >= WAIT_FOR_MEMORY {
+            } else if waits_in_vain || clock::since(attempt.began) >= WAIT_FOR_MEMORY {
                 attempt.give_up(NO_ROOM_WAS_MADE);
             }
         }

@@ -77,8 +77,13 @@ impl WorkerState {
 
     /// See [`Room::lacking`].
     pub(super) fn lacking(&self) -> Vec<(Hash, u64)> {
-        let expected = self.live().map(|(_, it)| self.expected_bytes(it)).sum();
-        self.memory.lacking(expected, self.held_bytes())
+        // A run that waits for its lenders takes their place, so it needs only what they do not free.
+        let expected = self.live().map(|(_, it)| {
+            let lenders = self.live().filter(|(id, _)| it.awaits.contains(&id.run));
+            let freed = lenders.map(|(_, lender)| self.expected_bytes(lender)).sum();
+            self.expected_bytes(it).saturating_sub(freed)
+        });
+        self.memory.lacking(expected.sum(), self.held_bytes())
     }
 
     /// See [`Room::holders`]. Room is made for one run at a time.
@@ -86,7 +91,7 @@ impl WorkerState {
         if self.live().any(|(_, it)| !it.awaits.is_empty()) {
             return Vec::new();
         }
-        let mut holders = Vec::from_iter(self.live());
+        let mut holders = Vec::from_iter(self.live().filter(|(_, it)| it.can_lend_memory()));
         holders.sort_by_key(|(_, it)| {
             (it.part != Part::Helper, !it.has_checkpoints, Reverse(it.began))
         });

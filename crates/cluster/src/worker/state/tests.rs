@@ -134,6 +134,43 @@ fn a_newcomer_that_does_not_fit_is_given_back_and_then_starts_once_its_lender_is
     assert_eq!(actions(&mut worker, newcomer), ["start"]);
 }
 
+/// A worker of three cores with a run of 600 MB that has made a `report`, and a second of that size that waits for it.
+fn with_a_run_that_waits_for_memory(report: Report) -> (WorkerState, [AttemptId; 2]) {
+    clock::advance(Duration::ZERO);
+    let mut worker = WorkerState::new(3, 1000 * MEGABYTE, 1.0);
+    for (name, megabytes) in [("small", 200), ("medium", 400), ("waiting", 600)] {
+        let earlier = begin(&mut worker, name, false, &[]);
+        measure(&mut worker, earlier, megabytes);
+        worker.forget(|_| true);
+    }
+    let lender = begin(&mut worker, "lender", false, &[]);
+    worker.handle(lender, Event::Reported(report));
+    measure(&mut worker, lender, 600);
+    let waiting = begin(&mut worker, "waiting", true, &[lender]);
+    assert!(actions(&mut worker, waiting).is_empty());
+    (worker, [lender, waiting])
+}
+
+#[test]
+fn a_run_that_waits_for_memory_keeps_out_only_those_that_would_not_fit_beside_it() {
+    for report in [Report::NoCheckpoints, Report::WindowsBegin] {
+        let (worker, _) = with_a_run_that_waits_for_memory(report);
+        let too_large = worker.free_room().unwrap().too_large;
+        let fits = |name: &str| !too_large.contains(&Hash::of(name.as_bytes()));
+        assert_eq!(["small", "medium"].map(fits), [true, false]);
+    }
+}
+
+#[test]
+fn no_run_waits_for_the_memory_of_a_long_one_that_cannot_be_handed_on() {
+    let (mut worker, [lender, waiting]) = with_a_run_that_waits_for_memory(Report::NoCheckpoints);
+    clock::advance(Duration::from_secs(4));
+    measure(&mut worker, lender, 600);
+    assert_eq!(actions(&mut worker, waiting), ["Released"]);
+    worker.forget(|&id| id == waiting);
+    assert_eq!(worker.free_room().unwrap().holders, []);
+}
+
 #[test]
 fn a_run_that_has_got_some_way_makes_room_through_a_checkpoint_unless_memory_is_exhausted() {
     let mut worker = WorkerState::new(2, 1000 * MEGABYTE, 1.0);
