@@ -60,7 +60,7 @@ impl Cluster {
             if !result.is_some_and(|it| it.is_in(&run.dir) && (it.is_metrics_only || is_intact())) {
                 let exists = fabric_records::Error::Exists(run.dir.clone());
                 return Err(Error::InvalidInput(format!(
-                    "{exists}, and is no intact copy of a result that the cluster has; give another --out"
+                    "{exists}; the cluster has no such result, or this copy is damaged; give another --out"
                 )));
             }
         }
