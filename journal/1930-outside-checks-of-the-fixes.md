@@ -14,7 +14,7 @@ The records of clients held: about 49,000 messages of a live fabric, a cluster u
 | The packet engine | 5 | 3 | 0 |
 | Servers and upgrades | 5 | 3 | 3 |
 | The live fabric | 9 | 2 | 4 |
-| The queue and workers | 4 | 4 | 4 |
+| The queue and workers | 4 | 4 | 0 |
 | Verdicts and searches | 4 | 3 | 1 |
 | Estimates | 3 | 1 | 2 |
 | Imports, calibration and memory | 5 | 3 | 2 |

@@ -33,6 +33,7 @@ A second reader found those of estimates less strict, where their behaviour is g
 - Under TIMELY at full coverage, one `write_p99` was 1.2 to 8.9 ms where packets give 0.44 ms. `training.iteration_p99` is a metric, but is refused as a requirement. A pipelined broadcast gives its last iteration the whole pipeline's latency.
 - Memory grows with finished runs: 900 tiny seeds under a limit of 130 MB are admitted, and then stopped. One oversized run sets the expected memory of its whole sweep. `oom_kill` counts the whole machine.
 - Many crashes or freezes of a host that computes can still use up the test of cycles. If `--place` puts a rack, its spines and all their neighbours on one machine, a replacement can deliver the load again.
+- A sweep of runs without checkpoints that each last over 10 s can keep a large run off a worker while it lasts. A run can wait 60 s beside an idle worker if its lender is in a long window.
 - A report holds about 550 bytes for each QP and 500 for each read. Many `[[reads]]` or `[switch.named]` tables are slow ([journal 1891](1891-one-limit-on-memory.md)).
 - Python's `open` of a fetched sweep or of a folder of `compare` gives only some runs. A plug-in may get an extra `on_rtt`, and `conformance` calls `on_trim` with `is_trimmed` false. `runs list --limit 0` lists one run.
 - A cluster of c35146c9 without results needs `init --force`. `cluster setup` on a full disk cannot be repeated. `make_room` measures only the store's disk. `change-token` exits with 0 while a paused server has the earlier token.
