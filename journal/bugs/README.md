@@ -211,6 +211,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A sampled run on a large fabric took five times its estimate](sampled-run-on-a-large-fabric-takes-five-times-its-estimate.md)
 - [A report ignored `FABRIC_BENCH_MEMORY`](sampled-run-that-goes-on-with-packets-overruns-the-memory-setting.md)
 - [A run with `until` was refused for the memory of its whole load](short-run-with-until-is-refused-for-the-memory-of-the-whole-load.md)
+- [Runs that another program killed for memory failed for good](runs-that-another-program-kills-for-memory-fail.md)
 
 ## The fluid and sampled engines
 
@@ -1287,6 +1288,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [Slow disks at a busy NIC and its backups delayed a message by the square of the write time](slow-disk-delays-a-busy-nic-by-the-square-of-its-write-time.md)
 - [A sender's slow disk failed a message after a short outage, if a second message followed it](slow-disk-fails-a-message-whose-query-it-holds-up.md)
 - [If `--place` put a rack and its spines on one machine, a replacement for it delivered the load again](load-is-delivered-twice-if-a-machine-has-a-rack-and-its-spines.md)
+- [`serve` overflowed its stack on a deeply nested stored scenario](serve-overflows-its-stack-on-a-nested-scenario.md)
 
 ## Tests, builds, reviews and documents
 

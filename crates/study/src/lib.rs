@@ -56,7 +56,7 @@ pub use designs::DesignPlan;
 pub use error::Error;
 pub use execute::{MeasuredRun, PreparedRun};
 pub use fabric_explain::Reruns;
-pub use fabric_scenario::RunSettings;
+pub use fabric_scenario::{RunSettings, too_deep_at};
 pub use fabric_verdict::{BUILD, MEASURING, encoded_analysis};
 pub use files::{read_small_text, read_small_toml};
 pub use job::{InputFile, Job, JobFactory, Key};

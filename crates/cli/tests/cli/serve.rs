@@ -343,3 +343,13 @@ fn a_list_keeps_the_readers_focus_while_it_is_renewed_and_the_ticks_after_going_
     browser.eval("history.back()");
     browser.wait_until("document.querySelectorAll('.pick input:checked').length === 2");
 }
+
+#[test]
+fn a_stored_scenario_that_is_nested_too_deeply_does_not_end_the_server() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call("run scenario.toml --scheme dcqcn --out results/theirs").exits(0);
+    let key = format!("{{{}=", ["a"; 79].join("."));
+    let nested = format!("[zz]\nb = {}1{}\n", key.repeat(75), "}".repeat(75));
+    fs::write(test_dir.path("results/theirs/dcqcn/seed-1/scenario.toml"), nested).unwrap();
+    assert!(Site::serve(&test_dir, "").get("/runs").contains("theirs"));
+}

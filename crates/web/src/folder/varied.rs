@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use fabric_measure::phrases::listed_briefly;
 use fabric_records::read_plain;
+use fabric_study::too_deep_at;
 use jiff::Timestamp;
 use toml::{Table, Value};
 
@@ -51,8 +52,9 @@ impl Inputs {
 
 fn scenario_of(run: &IndexedRun) -> Option<Values> {
     let text = read_plain(&run_folder(&run.file)?.join("scenario.toml")).ok()?;
+    let text = String::from_utf8(text).ok().filter(|it| too_deep_at(it).is_none())?;
     let mut values = Values::new();
-    for (key, value) in toml::from_slice::<Table>(&text).ok()? {
+    for (key, value) in text.parse::<Table>().ok()? {
         if !OF_ONE_RUN.contains(&key.as_str()) {
             flatten(key, value, &mut values);
         }

@@ -10,7 +10,7 @@ mod room;
 mod tests;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 pub(crate) use attempt::{Action, Attempt, Start};
 use attempt::{CROWDED, HEIR_WAITS, NO_ROOM_WAS_MADE, Order, Part, Phase, Stage, WORKER_STOPS};
@@ -26,6 +26,9 @@ use crate::{AttemptId, Cause, Hash, clock};
 const SHARE_FOR: Duration = Duration::from_secs(2);
 /// A run waits this long for its lenders' memory. Another worker may have come free by then.
 const WAIT_FOR_MEMORY: Duration = Duration::from_secs(60);
+/// A program such as earlyoom also kills for memory, and the kernel does not count that. So two kills beside other
+/// runs within this time are taken for a lack of it.
+const KILLS_RECUR_WITHIN: Duration = Duration::from_secs(60);
 /// The servers hear of no younger run's pace.
 const REPORT_PACE_AFTER: Duration = Duration::from_secs(1);
 
@@ -68,13 +71,24 @@ pub(crate) struct WorkerState {
     attempts: BTreeMap<AttemptId, Attempt>,
     memory: Memory,
     crashes: Crashes,
+    /// When a run's process was last killed beside others.
+    killed_in_a_crowd: Option<Instant>,
     is_stopping: bool,
 }
 
 impl WorkerState {
     pub fn new(threads: usize, memory_bytes: u64, speed: f64) -> Self {
         let (attempts, memory) = (BTreeMap::new(), Memory::new(memory_bytes));
-        Self { threads, speed, attempts, memory, crashes: Crashes::default(), is_stopping: false }
+        let crashes = Crashes::default();
+        Self {
+            threads,
+            speed,
+            attempts,
+            memory,
+            crashes,
+            killed_in_a_crowd: None,
+            is_stopping: false,
+        }
     }
 
     /// Returns what is to be done after the calls so far, in order for each attempt.
@@ -148,7 +162,12 @@ impl WorkerState {
             }
             Event::Exited { how, message } if stage.is_some() => {
                 let is_for_memory = match how {
-                    Exit::Killed { is_by_kernel } => is_by_kernel.unwrap_or(held > limit / 2),
+                    Exit::Killed { is_by_kernel } => {
+                        let in_a_crowd = (held > attempt.bytes).then(clock::now);
+                        let earlier = in_a_crowd.and_then(|it| self.killed_in_a_crowd.replace(it));
+                        earlier.is_some_and(|it| clock::since(it) < KILLS_RECUR_WITHIN)
+                            || is_by_kernel.unwrap_or(held > limit / 2)
+                    }
                     Exit::Otherwise => false,
                 };
                 if is_for_memory && held > attempt.bytes {

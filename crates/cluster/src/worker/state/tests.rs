@@ -115,6 +115,20 @@ fn only_a_kill_by_the_kernel_lowers_a_workers_limit() {
 }
 
 #[test]
+fn kills_that_recur_beside_other_runs_are_taken_for_a_lack_of_memory() {
+    for (seconds, cause) in [(1, "Crowded"), (100, "Crashed")] {
+        clock::advance(Duration::ZERO);
+        let mut worker = WorkerState::new(3, 1000 * MEGABYTE, 1.0);
+        let runs = ["first", "second", "third"].map(|name| begin(&mut worker, name, false, &[]));
+        runs.into_iter().for_each(|run| measure(&mut worker, run, 20));
+        kill(&mut worker, runs[2], false);
+        clock::advance(Duration::from_secs(seconds));
+        kill(&mut worker, runs[1], false);
+        assert_eq!(actions(&mut worker, runs[1]), ["start", cause]);
+    }
+}
+
+#[test]
 fn a_newcomer_that_does_not_fit_is_given_back_and_then_starts_once_its_lender_is_handed_on() {
     let mut worker = worker();
     let large = begin(&mut worker, "large", false, &[]);
