@@ -27,6 +27,10 @@ Of the 157 scripts, 155 pass on the first fixes together. One is open, [for want
 A second reader found the test that replaces it at least as strict.
 Three scripts on memory pass because their runs are refused.
 
+The 432 scripts of earlier fixes showed two more faults, which are fixed: [kills by another program](bugs/runs-that-another-program-kills-for-memory-fail.md), and [a nested scenario in `serve`](bugs/serve-overflows-its-stack-on-a-nested-scenario.md).
+One fails alike with 265ee6e6 and with its own control, since it demands a digest of 578639dc. Two need a release build of the library or a later etcd.
+One cannot make a worker choose a given server, probably because clients now ask every server for revoked certificates.
+
 ## What the first full run of the tests showed
 
 Each change had been tested only under the default profile. Eleven tests failed under `ideal`, most because that profile has never been validated, so that its estimates are now always unsure. Two more ran out of time at a load of 350.

@@ -107,14 +107,12 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [The tuner counted one step for a broadcast between servers](tuner-counts-one-step-for-a-broadcast.md)
 - [`until` called a run with every message acknowledged incomplete](until-calls-a-run-with-every-message-acknowledged-incomplete.md)
 - [The watchdog made the deadlock that failed the scheme](watchdog-makes-the-deadlock-that-fails-the-scheme.md)
-- [A switch with fewer cables than slices was exported with part of its shared headroom](export-gives-a-switch-part-of-its-shared-headroom.md)
-- [A live host hung up on its healthy switch when every cable was long](live-host-hangs-up-on-a-long-cable.md)
-- [A server that lacks a cable was exported with its later NICs shifted](server-without-one-cable-is-exported-with-its-nics-shifted.md)
 - [`doca-rtt` was said to collapse for a slow host that received nothing](doca-rtt-is-said-to-collapse-for-a-slow-host-that-receives-nothing.md)
 - [`doca-rtt` still collapsed in silence if `nic.base_rtt` was set](doca-rtt-still-collapses-in-silence-if-base-rtt-is-set.md)
 - [A host that was lost for good skipped its computation, and its job succeeded](host-that-is-lost-for-good-skips-its-computation-and-the-job-succeeds.md)
 - [Small faults used up the test of cycles, and turned a pass into `unsure`](small-faults-use-up-the-test-of-cycles-and-turn-a-pass-into-unsure.md)
 - [`until` let a schedule compute on, and called the run finished](until-lets-a-schedule-compute-on-and-calls-it-finished.md)
+- [Reads refused one list of hosts for both servers and clients](reads-refuse-one-list-for-servers-and-clients.md)
 
 ## The packet engine, commands and run folders
 
@@ -211,7 +209,6 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A sampled run on a large fabric took five times its estimate](sampled-run-on-a-large-fabric-takes-five-times-its-estimate.md)
 - [A report ignored `FABRIC_BENCH_MEMORY`](sampled-run-that-goes-on-with-packets-overruns-the-memory-setting.md)
 - [A run with `until` was refused for the memory of its whole load](short-run-with-until-is-refused-for-the-memory-of-the-whole-load.md)
-- [Runs that another program killed for memory failed for good](runs-that-another-program-kills-for-memory-fail.md)
 
 ## The fluid and sampled engines
 
@@ -565,6 +562,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [Too few credits were blamed on the line rate](too-few-credits-are-blamed-on-the-line-rate.md)
 - [The worst seed was shown as exact beside estimated seeds](worst-seed-is-shown-as-exact-beside-estimated-seeds.md)
 - [`compare` left out a scenario's only scheme in silence](compare-says-nothing-differs-if-the-scenario-has-another-scheme.md)
+- [`serve` overflowed its stack on a deeply nested stored scenario](serve-overflows-its-stack-on-a-nested-scenario.md)
 
 ## Sweeps, searches and advice
 
@@ -677,6 +675,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [`tune` tried ECN thresholds beyond the buffer](tune-tries-thresholds-beyond-the-buffer.md)
 - [A design that asked for 60 seeds got 5 beside one with automatic seeds](design-that-asks-for-60-seeds-gets-fewer-beside-an-automatic-one.md)
 - [The suggested command for more seeds was refused](suggested-command-for-more-seeds-is-refused.md)
+- [`buffer` ignored a watchdog that acted on a fresh seed](buffer-ignores-a-watchdog-that-acts-on-a-fresh-seed.md)
 
 ## Imports, exports and calibration
 
@@ -803,6 +802,8 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [`calibrate` did not count NICs with names such as `rocep24s0`](calibrate-halves-nics-if-the-list-of-hcas-has-udev-names.md)
 - [`spine1` was given the file of `storage-spine1`](config-of-another-hostname-goes-to-the-switch-in-its-files-name.md)
 - [A server with ports from `nic1` lost its GPUs if it lacked a cable](server-with-ports-from-nic1-that-lacks-a-cable-loses-its-gpus.md)
+- [A switch with fewer cables than slices was exported with part of its shared headroom](export-gives-a-switch-part-of-its-shared-headroom.md)
+- [A server that lacks a cable was exported with its later NICs shifted](server-without-one-cable-is-exported-with-its-nics-shifted.md)
 
 ## Python, the library and plug-ins
 
@@ -1144,6 +1145,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A run that waited for memory stopped every other sweep on its worker](run-that-waits-for-memory-stops-every-other-sweep-on-its-worker.md)
 - [A run waited a minute for memory beside an idle worker](run-waits-a-minute-for-memory-beside-an-idle-worker.md)
 - [SIGUSR1 to all of a worker's processes crashed its runs](sigusr1-to-all-of-a-workers-processes-crashes-its-runs.md)
+- [Runs that another program killed for memory failed for good](runs-that-another-program-kills-for-memory-fail.md)
 
 ## The live fabric
 
@@ -1279,16 +1281,14 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [One slow disk at a NIC or a leaf made messages fail](slow-disk-of-a-nic-or-leaf-fails-messages.md)
 - [An upgrade left a journal's last copy at a former backup](upgrade-strands-a-journal-on-a-third-machine.md)
 - [After an upgrade, `live up` refused the options that had made the fabric](upgraded-fabric-cannot-take-a-corrected-law.md)
-- [`buffer` ignored a watchdog that acted on a fresh seed](buffer-ignores-a-watchdog-that-acts-on-a-fresh-seed.md)
 - [A capture of a live record blamed the build](capture-of-a-live-record-blames-the-build.md)
 - [A host that was said to be gone, and was only cut off, stayed so for good](host-that-was-only-cut-off-stays-gone.md)
-- [Reads refused one list of hosts for both servers and clients](reads-refuse-one-list-for-servers-and-clients.md)
 - [With two planes on two machines, one dead leaf stopped its hosts' load and made them hang up on their other leaf](one-dead-leaf-of-two-planes-stops-the-load-and-cuts-healthy-links.md)
 - [A restarted NIC waited one silence for every four silent hosts](restarted-nic-waits-a-silence-for-every-four-silent-hosts.md)
 - [Slow disks at a busy NIC and its backups delayed a message by the square of the write time](slow-disk-delays-a-busy-nic-by-the-square-of-its-write-time.md)
 - [A sender's slow disk failed a message after a short outage, if a second message followed it](slow-disk-fails-a-message-whose-query-it-holds-up.md)
 - [If `--place` put a rack and its spines on one machine, a replacement for it delivered the load again](load-is-delivered-twice-if-a-machine-has-a-rack-and-its-spines.md)
-- [`serve` overflowed its stack on a deeply nested stored scenario](serve-overflows-its-stack-on-a-nested-scenario.md)
+- [A live host hung up on its healthy switch when every cable was long](live-host-hangs-up-on-a-long-cable.md)
 
 ## Tests, builds, reviews and documents
 
