@@ -1,6 +1,8 @@
 //! Assembles a run from its topology, settings, scheme and traffic. This validates them, and
 //! derives the values that depend on several of them, such as the base RTT and the ECN thresholds.
 
+mod foreseen_faults;
+
 use std::sync::Arc;
 
 use crate::compatibility;
