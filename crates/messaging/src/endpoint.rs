@@ -192,9 +192,10 @@ impl Endpoint {
         self.state_machine.is_asking_peers()
     }
 
-    /// Whether every backup that can be reached has said how far its copy has got.
-    pub fn have_backups_answered(&self) -> bool {
-        self.state_machine.have_backups_answered()
+    /// Whether it only awaits its peers, and nothing that they or its backups have said speaks against its
+    /// journal. A poll that succeeds does not show that, since a refusal waits for the disk like any effect.
+    pub fn is_unchallenged(&self) -> bool {
+        self.state_machine.is_unchallenged()
     }
 
     /// Whether it has caught up, and has a journal or has been asked to serve.

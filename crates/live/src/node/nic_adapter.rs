@@ -272,9 +272,7 @@ impl<'a> NicAdapter<'a> {
     /// an operator can overrule the note, and cannot overrule them. A NIC without a journal refuses only once
     /// it is needed, so that a copy which is put back before then mends it.
     fn check_note(&self) -> Result<(), Error> {
-        let would_serve = self.endpoint.is_asking_peers()
-            && self.endpoint.have_backups_answered()
-            && self.has_heard_enough_peers;
+        let would_serve = self.endpoint.is_unchallenged() && self.has_heard_enough_peers;
         if !(would_serve && self.is_behind_note()) {
             return Ok(());
         }

@@ -78,6 +78,15 @@ impl StateMachine {
         self.stage == Stage::AskingPeers
     }
 
+    /// Whether it only awaits its peers, and the durable state has been found to agree with all that they and
+    /// the backups have said.
+    pub fn is_unchallenged(&self) -> bool {
+        self.is_asking_peers()
+            && self.have_backups_answered()
+            && self.peer_evidence.is_empty()
+            && self.state.found_behind.is_none()
+    }
+
     pub(super) fn check_peer_evidence(&mut self) {
         for (peer, evidence) in mem::take(&mut self.peer_evidence) {
             for StreamEvidence { priority, confirmed, receipt } in evidence.streams {

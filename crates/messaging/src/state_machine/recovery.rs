@@ -114,7 +114,7 @@ impl StateMachine {
     }
 
     /// Whether every backup that can be reached has said how far its copy has got.
-    pub fn have_backups_answered(&self) -> bool {
+    pub(super) fn have_backups_answered(&self) -> bool {
         self.backups.iter().all(Backup::has_answered_or_is_unreachable)
     }
 

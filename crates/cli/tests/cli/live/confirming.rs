@@ -109,6 +109,27 @@ fn a_nic_without_proof_serves_nobody_while_a_host_that_may_know_better_is_down()
 }
 
 #[test]
+fn a_nic_with_a_slow_disk_refuses_for_another_hosts_evidence_and_not_for_its_machines_note() {
+    let (live, _) = with_five_old_disks(2, 1);
+    live.kill(0);
+    live.restart_switches();
+    let restart = "live restart 2 --dir machine-0";
+    let _restart = live.test_dir.start_under(&live.holding_syncs(), restart);
+    live.wait_until_it_awaits_host(2, 0);
+    let journal = || fs::read(live.disk(2).join("journal")).unwrap();
+    live.test_dir.write("hold", "2/journal");
+    live.call("restart 0").exits(0);
+    let has_evidence = || String::from_utf8_lossy(&journal()).contains("holds its receipt");
+    wait_for("it to write the evidence down", || has_evidence().then_some(()));
+    // It has looked at the note again once its clock has moved on, or once it has refused.
+    let clock = live.node(2)["fabric_time_ns"].clone();
+    let has_gone_on = |node: Value| node["fabric_time_ns"] != clock || !node["error"].is_null();
+    wait_for("its next turn", || has_gone_on(live.node(2)).then_some(()));
+    fs::remove_file(live.test_dir.path("hold")).unwrap();
+    live.wait_for_refusal(2, "host 0 holds its receipt for 3 messages");
+}
+
+#[test]
 fn a_nic_serves_without_a_host_only_while_an_operator_says_that_it_is_gone() {
     // In the star, that host is one of its backups too.
     for (scenario, leaf) in [(TWO_RACKS.to_owned(), 5), (star(4), 4)] {

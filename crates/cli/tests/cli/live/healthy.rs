@@ -375,9 +375,7 @@ impl SlowDisks {
             topology = { kind = 'star', hosts = 5, rate = '10Gbps', delay = '20us' }
             nic.give_up_after = '2ms'";
         let live = Live::new(scenario, 1);
-        let library = live.test_dir.compile_library("hold_syncs", include_str!("hold_syncs.c"));
-        let hold = live.test_dir.path("hold");
-        let wrapper = format!("env LD_PRELOAD={} HOLD_SYNCS={}", library.display(), hold.display());
+        let wrapper = live.holding_syncs();
         let silence = if options.contains("--silence") { "" } else { "--silence 600s" };
         let up = format!("live up scenario.toml --pace 500us {silence} --dir machine-0");
         live.test_dir.start_under(&wrapper, &format!("{up} {options}")).wait().exits(0);

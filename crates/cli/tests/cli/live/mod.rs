@@ -114,6 +114,13 @@ impl Live {
         self.test_dir.start_under("env HOME=.", args)
     }
 
+    /// A wrapper for a command, whose nodes then hold the syncs that the test's file `hold` names.
+    fn holding_syncs(&self) -> String {
+        let library = self.test_dir.compile_library("hold_syncs", include_str!("hold_syncs.c"));
+        let hold = self.test_dir.path("hold");
+        format!("env LD_PRELOAD={} HOLD_SYNCS={}", library.display(), hold.display())
+    }
+
     fn token(&self) -> String {
         let listed = std::fs::read(self.test_dir.path("machine-0/fabric.json")).unwrap();
         serde_json::from_slice::<Value>(&listed).unwrap()["token"].as_str().unwrap().to_owned()
