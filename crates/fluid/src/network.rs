@@ -15,6 +15,7 @@ use crate::classes::{self, Class};
 use crate::clock::{NEVER, Picos, picos};
 use crate::corruption::Corruption;
 use crate::links::{Link, Links, Pool};
+use crate::qp::RingRoundTrips;
 use crate::resolution::{LONG_STEP, MIN_CAPACITY, Resolution, shortest_round_trip};
 use crate::routing::{Routing, time_to_converge};
 
@@ -43,6 +44,7 @@ pub(crate) struct Network<'a> {
     pub links: Links,
     pub corruption: Corruption,
     pub routing: Routing<'a>,
+    pub ring_round_trips: RingRoundTrips,
     /// The starts of the steps in which faults begin or end or routes converge, and how many of those have passed.
     changes: Vec<Picos>,
     pub epoch: u32,
@@ -117,6 +119,7 @@ impl<'a> Network<'a> {
             may_have_cycles,
             classes: classes::of(experiment),
             corruption: Corruption::new(fabric, &links),
+            ring_round_trips: RingRoundTrips::default(),
             links,
             routing: Routing::new(fabric),
             changes,

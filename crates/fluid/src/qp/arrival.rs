@@ -205,7 +205,7 @@ impl Qp {
             }
             if let Some(extra) = message.ready.extra_latencies() {
                 let id = message.ready.message.id;
-                let of_ring = self.ring.mean_round_trip(id, net.fabric) as i64 as f32;
+                let of_ring = self.ring.mean_round_trip(id, net) as i64 as f32;
                 let own = self.control.path.base_rtt.as_picos() as i64 as f32;
                 latency += (latency as i64 as f32 * of_ring / own * extra) as i64 as u64;
             }

@@ -47,6 +47,7 @@ use probe::Probe;
 use recovery::Recovery;
 use rerouting::Outage;
 use ring_latency::RingLatency;
+pub(crate) use ring_latency::RingRoundTrips;
 use transit::{Transit, Watch};
 
 /// A large run's QPs do not fit in any cache, so the fields are ordered by how often they are needed.
