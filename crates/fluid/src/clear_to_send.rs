@@ -64,7 +64,7 @@ impl ClearToSends {
             src,
             qp: NO_QP,
             sequence: self.sent,
-            ready: ready.clone(),
+            envelope: ready.envelope(),
         });
         self.sent += 1;
         true

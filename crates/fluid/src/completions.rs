@@ -3,16 +3,15 @@
 //! A message's last ACK waits in the queues of its way back. That wait is known in advance unless a queue is
 //! being paused. Such an ACK is followed from queue to queue instead.
 
-use std::collections::VecDeque;
-
-use fabric_model::prefetch;
 use serde::{Deserialize, Serialize};
 
 use crate::board::PLACES;
-use crate::clock::{NEVER, Picos};
+use crate::clock::Picos;
 use crate::context::Context;
 use crate::joins::{JoinId, Joins};
+use crate::qp::Posted;
 use crate::routing::Hops;
+use crate::timetable::{Timed, Timetable};
 
 /// The end of a QP's oldest message, of which its sender learns at a known time.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -23,12 +22,21 @@ pub(crate) struct Completion {
     /// The joined unit of which the message is a piece. It serves only to prefetch that.
     pub join: Option<JoinId>,
     pub is_acked: bool,
+    /// The message's channel, which serves only to prefetch its connection.
+    pub channel: u8,
+}
+
+impl Completion {
+    /// Returns the completion of a `message` on the QP in this `slot`.
+    #[inline(always)]
+    pub fn of(message: &Posted, slot: u32, at: Picos, is_acked: bool) -> Self {
+        Self { at, qp: slot, join: message.join, is_acked, channel: message.ready.channel }
+    }
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Completions {
-    /// In order of time.
-    timed: VecDeque<Completion>,
+    pub timed: Timetable<Completion>,
     queued: Vec<QueuedAck>,
     /// The joined units, which end when all their pieces have.
     pub joins: Box<Joins>,
@@ -48,10 +56,7 @@ struct QueuedAck {
 impl Completions {
     #[inline]
     pub fn add(&mut self, new: Completion) {
-        match self.timed.iter().rev().take_while(|it| it.at > new.at).count() {
-            0 => self.timed.push_back(new),
-            later => self.timed.insert(self.timed.len() - later, new),
-        }
+        self.timed.add(new);
     }
 
     /// Adds a `completion` that is delayed by as long as its ACK waits at these `links`.
@@ -80,26 +85,20 @@ impl Completions {
     }
 
     #[inline]
-    pub fn prefetch(&self) {
-        if let Some(first) = self.timed.front() {
-            prefetch(first);
-            prefetch(&*self.joins);
-        }
-    }
-
-    #[inline]
-    pub fn before(&self, until: Picos) -> impl Iterator<Item = &Completion> {
-        self.timed.iter().take_while(move |it| it.at < until)
-    }
-
-    #[inline]
     pub fn next_time(&self) -> Picos {
-        self.timed.front().map_or(NEVER, |it| it.at)
+        self.timed.next_time()
+    }
+}
+
+impl Timed for Completion {
+    #[inline(always)]
+    fn at(&self) -> Picos {
+        self.at
     }
 
-    #[inline]
-    pub fn take_due(&mut self, now: Picos) -> Option<Completion> {
-        self.timed.pop_front_if(|it| it.at <= now)
+    #[inline(always)]
+    fn is_after(&self, other: &Self) -> bool {
+        self.at > other.at
     }
 }
 

@@ -3,46 +3,62 @@
 use fabric_model::Outbox;
 use fabric_model::ids::NodeId;
 use fabric_model::record::{Event, Record};
-use fabric_model::workload::ReadyMessage;
+use fabric_model::workload::{Envelope, ReadyMessage};
 use serde::{Deserialize, Serialize};
 
 use crate::batches::{Changes, Offers};
 use crate::board::{Board, LinkId, QueueCell};
 use crate::clock::{Picos, Step, time};
-use crate::joins::JoinId;
+use crate::joins::PieceDelivery;
 use crate::network::Network;
 use crate::signals::Signals;
+use crate::timetable::Timed;
 
 /// How many frames a switch lets through when it releases a port that stays full.
 const FRAMES_OF_TIMED_XON: f64 = 2.0;
 
-/// A message whose last byte will reach its receiver at a known time.
+/// A message whose last byte will reach its receiver at a known time. It fills one cache line.
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[repr(align(64))]
 pub(crate) struct Delivery {
     pub at: Picos,
     pub posted_at: Picos,
     pub src: NodeId,
     pub qp: u32,
     pub sequence: u64,
-    pub ready: ReadyMessage,
+    pub envelope: Envelope,
 }
 
-impl Delivery {
-    /// Returns a key that orders a host's deliveries in the same way on any number of threads.
-    #[inline]
-    pub fn key(&self) -> (Picos, NodeId, u32, u64) {
-        (self.at, self.src, self.qp, self.sequence)
+const _: () = assert!(size_of::<Delivery>() == 64);
+
+impl Timed for Delivery {
+    #[inline(always)]
+    fn at(&self) -> Picos {
+        self.at
+    }
+
+    /// The order is the same on any number of threads.
+    #[inline(always)]
+    fn is_after(&self, other: &Self) -> bool {
+        let rest = |it: &Self| (it.src, it.qp, it.sequence);
+        self.at > other.at || (self.at == other.at && rest(self) > rest(other))
     }
 }
 
-/// A message that a workload has made due, and that its NIC has yet to take.
-#[derive(Debug, Clone)]
+/// When and by whom a message has been made due that its NIC has yet to take.
+#[derive(Debug, Clone, Copy)]
 pub(crate) struct Post {
-    pub ready: ReadyMessage,
     pub at: Picos,
-    /// The index of the host in its domain, and the slot of the QP once that is chosen.
+    /// The index of the host in its domain.
     pub host: u32,
+    /// The slot of the QP, or one of the constants.
     pub slot: u32,
+}
+
+impl Post {
+    pub const UNASSIGNED: u32 = u32::MAX - 1;
+    /// The message has been sent without a QP.
+    pub const SENT: u32 = u32::MAX;
 }
 
 pub(crate) struct Context<'a> {
@@ -55,10 +71,11 @@ pub(crate) struct Context<'a> {
     pub link_records: Vec<(LinkId, Record)>,
     /// The records of drops and trims, each with the host whose data it was.
     pub loss_records: Vec<(NodeId, Record)>,
+    /// The messages that the workloads of one domain have made due, and a post for each.
+    pub due: Vec<ReadyMessage>,
     pub posts: Vec<Post>,
     pub deliveries: Vec<Delivery>,
-    /// The deliveries of pieces of joined units, each with its unit and the slot of its QP.
-    pub pieces: Vec<(JoinId, u32, Delivery)>,
+    pub pieces: Vec<PieceDelivery>,
     pub offers: Offers,
     pub changes: Changes<'a>,
     /// The links that this thread has to serve from now on.
@@ -81,6 +98,7 @@ impl<'a> Context<'a> {
             out,
             link_records: Vec::new(),
             loss_records: Vec::new(),
+            due: Vec::new(),
             posts: Vec::new(),
             deliveries: Vec::new(),
             pieces: Vec::new(),

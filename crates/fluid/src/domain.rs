@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 
 use crate::arbiter::Sender;
 use crate::clock::{NEVER, Picos, SLOT};
-use crate::context::{Context, Delivery};
+use crate::context::{Context, Delivery, Post};
 use crate::host::Host;
 
 /// Where a host is: the index of its domain, and its index in that.
@@ -66,7 +66,7 @@ impl Domain {
     pub fn expect(&mut self, index: u32, delivery: Delivery) {
         let index = index as usize;
         self.events[index] = self.events[index].min(delivery.at);
-        self.hosts[index].expect(delivery);
+        self.hosts[index].deliveries.add(delivery);
     }
 
     /// Gives a host an out-of-band event, and returns when that is handled.
@@ -118,21 +118,30 @@ impl Domain {
         if cx.posts.is_empty() {
             return;
         }
-        let mut posts = std::mem::take(&mut cx.posts);
-        for post in &posts {
-            self.hosts[post.host as usize].nic.prefetch_connection(&post.ready);
+        let (mut posts, mut due) = (std::mem::take(&mut cx.posts), std::mem::take(&mut cx.due));
+        for (post, ready) in posts.iter().zip(&due) {
+            self.hosts[post.host as usize].nic.prefetch_connection(ready);
         }
-        posts.retain_mut(|post| self.hosts[post.host as usize].nic.assign(post, cx));
-        for post in &posts {
-            let (index, nic) = (post.host as usize, &mut self.hosts[post.host as usize].nic);
-            nic.post(post, cx);
-            self.wakes[index] = nic.wakes_at;
+        for (post, ready) in posts.iter_mut().zip(&due) {
+            self.hosts[post.host as usize].nic.assign(ready, post, cx);
         }
-        posts.drain(..).for_each(|post| self.hosts[post.host as usize].nic.make_room());
-        cx.posts = posts;
+        for post in &posts {
+            let qp = self.hosts[post.host as usize].nic.qps.get(post.slot as usize);
+            qp.inspect(|it| it.prefetch_place_of_message());
+        }
+        for (&post, ready) in posts.iter().zip(&due).filter(|it| it.0.slot != Post::SENT) {
+            let nic = &mut self.hosts[post.host as usize].nic;
+            nic.post(ready, post, cx);
+            self.wakes[post.host as usize] = nic.wakes_at;
+        }
+        for post in posts.drain(..).filter(|it| it.slot != Post::SENT) {
+            self.hosts[post.host as usize].nic.make_room();
+        }
+        due.clear();
+        (cx.posts, cx.due) = (posts, due);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn prefetch(&self, stage: usize, until: Picos) {
         for (host, _) in self.hosts.iter().zip(&self.events).filter(|it| *it.1 < until) {
             host.prefetch(stage, until);

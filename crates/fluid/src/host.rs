@@ -5,23 +5,23 @@
 //! own, which stays at its last event. It takes a late event at its true time if the clock allows that.
 //! The records of messages have the true times in any case.
 
-use std::collections::VecDeque;
-
 use fabric_model::ids::QpId;
 use fabric_model::packet::HostEvent;
 use fabric_model::record::{Ending, Event, Posting};
 use fabric_model::settings::QpCount;
+use fabric_model::workload::launch_of;
 use fabric_model::{WorkloadRunner, prefetch};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::{NEVER, Picos, picos, time};
-use crate::completions::Completion;
+use crate::completions::{Completion, Completions};
 use crate::context::{Context, Delivery, Post};
 use crate::joins::JoinId;
 use crate::network::Network;
 use crate::nic::Nic;
 use crate::qp::Posted;
 use crate::tally::{Clearances, slices_of};
+use crate::timetable::Timetable;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(C, align(64))]
@@ -32,9 +32,9 @@ pub(crate) struct Host {
     /// The runner's next timer.
     timer: Picos,
     /// The messages that will arrive here, in order.
-    pub deliveries: VecDeque<Delivery>,
-    pub runner: WorkloadRunner,
+    pub deliveries: Timetable<Delivery>,
     clearances: Clearances,
+    pub runner: WorkloadRunner,
 }
 
 impl Host {
@@ -45,7 +45,7 @@ impl Host {
         Self {
             clock: 0,
             timer,
-            deliveries: VecDeque::new(),
+            deliveries: Timetable::default(),
             nic,
             runner,
             clearances: Clearances::default(),
@@ -55,56 +55,49 @@ impl Host {
     /// Returns when the workload is next to be called.
     #[inline]
     pub fn next_event(&self) -> Picos {
-        let delivery = self.deliveries.front().map_or(NEVER, |it| it.at);
-        self.timer.min(delivery).min(self.nic.completions.next_time())
+        self.timer.min(self.deliveries.next_time()).min(self.nic.completions.next_time())
     }
 
     /// Starts loading what the step's first events will need. Each `stage` reads what the one before has loaded.
-    #[inline]
+    #[inline(always)]
     pub fn prefetch(&self, stage: usize, until: Picos) {
-        if stage == 0 {
-            return prefetch(self);
-        }
-        if stage == 1 {
-            for delivery in self.deliveries.iter().take(8) {
-                prefetch(delivery);
+        let Completions { timed: completions, joins, .. } = &self.nic.completions;
+        match stage {
+            0 => prefetch(self),
+            1 => {
+                self.deliveries.prefetch_first::<4>(until);
+                completions.prefetch_first::<6>(until);
+                self.runner.prefetch(1);
             }
-            self.runner.prefetch(1);
-            return self.nic.completions.prefetch();
-        }
-        if stage == 3 {
-            self.runner.prefetch_tables();
-        }
-        for completion in self.nic.completions.before(until) {
-            if let Some(id) = completion.join {
-                self.nic.completions.joins.prefetch(id, stage == 3);
+            2 => {
+                self.runner.prefetch_due(time(until));
+                for delivery in self.deliveries.before(until) {
+                    self.runner.prefetch_channel(delivery.envelope.channel);
+                }
+                for completion in completions.before(until) {
+                    let qp = &self.nic.qps[completion.qp as usize];
+                    prefetch(&qp.sent);
+                    prefetch(&qp.posted);
+                    prefetch(&qp.tally);
+                    self.runner.prefetch_channel(completion.channel);
+                    completion.join.inspect(|&id| joins.prefetch(id, false));
+                }
             }
-            let qp = &self.nic.qps[completion.qp as usize];
-            if stage == 2 {
-                prefetch(&qp.sent);
-                prefetch(&qp.posted);
-                prefetch(&qp.tally);
-            } else if let Some(message) = qp.messages.front() {
-                prefetch(message);
+            _ => {
+                for completion in completions.before(until) {
+                    self.nic.qps[completion.qp as usize]
+                        .messages
+                        .front()
+                        .inspect(|it| prefetch(*it));
+                    completion.join.inspect(|&id| joins.prefetch(id, true));
+                }
             }
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn prefetch_for_delivery(&self, stage: usize) {
-        if stage == 0 {
-            prefetch(&self.deliveries);
-        } else if let Some(last) = self.deliveries.back() {
-            prefetch(last);
-        }
-    }
-
-    #[inline]
-    pub fn expect(&mut self, delivery: Delivery) {
-        match self.deliveries.iter().rev().take_while(|it| it.key() > delivery.key()).count() {
-            0 => self.deliveries.push_back(delivery),
-            later => self.deliveries.insert(self.deliveries.len() - later, delivery),
-        }
+        if stage == 0 { prefetch(&self.deliveries) } else { self.deliveries.prefetch_end() }
     }
 
     /// Takes an out-of-band event, which is handled no sooner than `earliest`. Returns when that is.
@@ -124,78 +117,85 @@ impl Host {
         let fabric = cx.net.fabric;
         let recorded_at = at.max(earliest);
         self.clock = self.clock.max(recorded_at);
-        if let Some(delivery) = self.deliveries.pop_front_if(|it| it.at == at) {
-            let Delivery { posted_at, src, qp, sequence, ref ready, .. } = delivery;
-            let id = ready.message.id;
+        let now = time(self.clock);
+        self.runner.swap_due(&mut cx.due);
+        if self.deliveries.next_time() == at {
+            let &Delivery { posted_at, src, qp, sequence, ref envelope, .. } =
+                self.deliveries.take();
+            let id = envelope.id;
             if let Some(slice) = id.cleared_message() {
                 self.clearances.note(slice, posted_at, fabric);
-            } else if !cx.net.is_tallied(ready) {
-                cx.record(
-                    recorded_at,
-                    ready.message.dst,
-                    Event::Delivered { id, src, qp: QpId(qp), sequence },
-                );
+            } else if !envelope.is_of_nccl() && launch_of(&fabric.loads, id).is_none() {
+                let event = Event::Delivered { id, src, qp: QpId(qp), sequence };
+                cx.record(recorded_at, envelope.dst, event);
             }
-            self.runner.on_delivered(fabric, time(self.clock), ready, &mut cx.out);
-        } else if let Some(completion) = self.nic.completions.take_due(at) {
+            self.runner.on_arrival(fabric, now, envelope, &mut cx.out);
+        } else if self.nic.completions.next_time() <= at {
+            let completion = *self.nic.completions.timed.take();
             self.end_message(Completion { at: recorded_at, ..completion }, cx);
         } else {
-            self.runner.on_timer(fabric, time(self.clock), &mut cx.out);
+            self.runner.on_timer(fabric, now, &mut cx.out);
         }
-        let at = self.clock;
-        cx.posts.extend(self.runner.take_due().map(|ready| Post {
-            ready,
-            at,
-            host: index,
-            slot: 0,
-        }));
+        self.runner.swap_due(&mut cx.due);
+        while cx.posts.len() < cx.due.len() {
+            cx.posts.push(Post { at: self.clock, host: index, slot: Post::UNASSIGNED });
+        }
         self.timer = picos(self.runner.next_timer());
     }
 
-    #[inline]
+    #[inline(always)]
     fn end_message(&mut self, completion: Completion, cx: &mut Context<'_>) {
         let (fabric, now) = (cx.net.fabric, time(self.clock));
         let qp = &mut self.nic.qps[completion.qp as usize];
-        let sequence = qp.posted - qp.messages.len() as u64;
-        let Posted { ready, posted_at, last_byte_at, join, .. } = qp.pop_message();
-        if let Some(id) = join {
+        if let Some(id) = completion.join {
+            qp.pop_message();
             return self.end_piece(id, completion, cx);
         }
-        let (message, src) = (ready.message, qp.address.src);
+        let &Posted { ref ready, posted_at, last_byte_at, .. } = &qp.messages[0];
+        let (message, src) = (&ready.message, self.runner.host());
+        let sequence = qp.posted - qp.messages.len() as u64;
         let posting = Posting { start: time(posted_at), qp: QpId(qp.id), sequence };
-        let event = if message.id.is_clear_to_send() {
-            None
-        } else if completion.is_acked && cx.net.is_tallied(&ready) {
+        if message.id.is_clear_to_send() {
+            // It has no record.
+        } else if completion.is_acked && cx.net.is_tallied(ready) {
             let times = [last_byte_at, completion.at];
-            let slices = slices_of(&ready, posting, self.clearances.first_for(message.id), times);
-            qp.tally.add(slices, fabric).map(|earlier| Event::SlicesEnded(Box::new(earlier)))
+            let slices = slices_of(ready, posting, self.clearances.first_for(message.id), times);
+            if !qp.tally.extend(&slices) {
+                qp.has_backed_off &= !qp.tally.begin(slices, (completion.at, src), cx);
+            }
         } else {
             let ending = if completion.is_acked { Ending::Acked } else { Ending::Failed };
-            Some(Event::Ended { message, posting: Some(posting), ending })
-        };
-        if let Some(event) = event {
             qp.has_backed_off = false;
+            let event = Event::Ended { message: *message, posting: Some(posting), ending };
             cx.record(completion.at, src, event);
         }
-        if fabric.qps_between(src, message.dst) == QpCount::PerMessage && !qp.is_active {
-            if let Some(slices) = qp.tally.open {
-                cx.record(completion.at, src, Event::SlicesEnded(Box::new(slices)));
-            }
-            self.nic.close(completion.qp);
+        let closes = fabric.qps_between(src, message.dst) == QpCount::PerMessage && !qp.is_active;
+        if closes && let Some(slices) = qp.tally.open {
+            cx.record(completion.at, src, Event::SlicesEnded(Box::new(slices)));
         }
         if completion.is_acked {
-            self.runner.on_acked(fabric, now, &ready, &mut cx.out);
+            self.runner.on_acked(fabric, now, ready, &mut cx.out);
         } else {
-            self.runner.on_given_up(fabric, now, &ready, false, &mut cx.out);
+            self.runner.on_given_up(fabric, now, ready, false, &mut cx.out);
+        }
+        qp.pop_message();
+        if closes {
+            self.nic.close(completion.qp);
         }
     }
 
+    #[inline]
     fn end_piece(&mut self, id: JoinId, completion: Completion, cx: &mut Context<'_>) {
-        let (fabric, now) = (cx.net.fabric, time(self.clock));
         let acked_at = if completion.is_acked { completion.at } else { NEVER };
-        let Some(join) = self.nic.completions.joins.end(id, completion.qp, acked_at) else {
-            return;
-        };
+        if self.nic.completions.joins.end_piece(id, completion.qp, acked_at) {
+            self.end_join(id, completion, cx);
+        }
+    }
+
+    #[inline(never)]
+    fn end_join(&mut self, id: JoinId, completion: Completion, cx: &mut Context<'_>) {
+        let (fabric, now) = (cx.net.fabric, time(self.clock));
+        let join = self.nic.completions.joins.remove(id);
         let message = join.unit.message;
         if join.undelivered == 0 {
             self.nic.tally_joined(&join, self.clearances.first_for(message.id), completion.at, cx);

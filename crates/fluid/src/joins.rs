@@ -1,6 +1,7 @@
 //! The joined units that a NIC has under way. Each is sent as one *piece* on every QP of its [spread](crate::spread), and
 //! is delivered and acknowledged with the last of them.
 
+use fabric_model::ids::NodeId;
 use fabric_model::prefetch;
 use fabric_model::workload::ReadyMessage;
 use serde::{Deserialize, Serialize};
@@ -49,6 +50,16 @@ pub(crate) struct Piece {
     pub acked_at: Picos,
 }
 
+/// The last byte of a piece will reach its receiver at a known time.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct PieceDelivery {
+    pub at: Picos,
+    pub src: NodeId,
+    pub join: JoinId,
+    /// The slot of its QP.
+    pub slot: u32,
+}
+
 impl Joins {
     pub fn add(
         &mut self,
@@ -94,29 +105,37 @@ impl Joins {
         &mut self.all[id.get() as usize - 1]
     }
 
-    /// Turns the `delivery` of a piece on the QP in this `slot` into that of its unit, if it is the last.
-    pub fn deliver(&mut self, id: JoinId, slot: u32, delivery: Delivery) -> Option<Delivery> {
-        let join = self.place(id).as_mut().expect("a piece has its unit");
-        join.piece_on(slot).delivered_at = delivery.at;
+    /// Notes the delivery of a `piece`. If it is the last, that of its unit is added to the `deliveries`.
+    #[inline]
+    pub fn deliver(&mut self, piece: PieceDelivery, deliveries: &mut Vec<Delivery>) {
+        let join = self.place(piece.join).as_mut().expect("a piece has its unit");
+        join.piece_on(piece.slot).delivered_at = piece.at;
         join.undelivered -= 1;
-        (join.undelivered == 0).then(|| Delivery {
-            at: join.pieces.iter().map(|it| it.delivered_at).fold(0, Picos::max),
-            qp: ALL_QPS,
-            sequence: join.sequence,
-            ready: join.unit.clone(),
-            ..delivery
-        })
+        if join.undelivered == 0 {
+            deliveries.push(Delivery {
+                at: join.pieces.iter().map(|it| it.delivered_at).fold(0, Picos::max),
+                posted_at: join.posted_at,
+                src: piece.src,
+                qp: ALL_QPS,
+                sequence: join.sequence,
+                envelope: join.unit.envelope(),
+            });
+        }
     }
 
-    /// Notes that the piece on the QP in this `slot` has ended, and returns the unit if it was the last.
-    pub fn end(&mut self, id: JoinId, slot: u32, acked_at: Picos) -> Option<Join> {
-        let join = self.place(id).take_if(|join| {
-            join.piece_on(slot).acked_at = acked_at;
-            join.unended -= 1;
-            join.unended == 0
-        })?;
+    /// Notes that the piece on the QP in this `slot` has ended, and returns whether it was the last.
+    #[inline]
+    pub fn end_piece(&mut self, id: JoinId, slot: u32, acked_at: Picos) -> bool {
+        let join = self.place(id).as_mut().expect("a piece has its unit");
+        join.piece_on(slot).acked_at = acked_at;
+        join.unended -= 1;
+        join.unended == 0
+    }
+
+    #[inline]
+    pub fn remove(&mut self, id: JoinId) -> Join {
         self.free.push(id);
-        Some(join)
+        self.place(id).take().expect("a unit ends once")
     }
 }
 

@@ -62,6 +62,7 @@ mod snapshot;
 mod spread;
 mod stepper;
 mod tally;
+mod timetable;
 mod totals;
 
 pub use observations::{Lateness, Observations};

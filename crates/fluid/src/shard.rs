@@ -228,21 +228,21 @@ impl<'a> Shard<'a> {
     /// Turns the deliveries of this step's pieces into those of the joined units that they complete.
     fn deliver_pieces(&mut self) {
         let (team, mut pieces) = (self.team, self.cx.pieces.drain(..));
-        while let Some((id, slot, delivery)) = pieces.next() {
+        while let Some(piece) = pieces.next() {
             if self.is_large {
-                look_ahead(pieces.as_slice(), 3, |(id, _, later), stage| {
+                look_ahead(pieces.as_slice(), 3, |later, stage| {
                     let (_, domain, host) = team.find(later.src);
                     let joins = &self.domains[domain].hosts[host as usize].nic.completions.joins;
                     match stage {
                         0 => prefetch(joins),
                         1 => prefetch(&**joins),
-                        _ => joins.prefetch(*id, stage == 3),
+                        _ => joins.prefetch(later.join, stage == 3),
                     }
                 });
             }
-            let (_, domain, host) = team.find(delivery.src);
+            let (_, domain, host) = team.find(piece.src);
             let joins = &mut self.domains[domain].hosts[host as usize].nic.completions.joins;
-            self.cx.deliveries.extend(joins.deliver(id, slot, delivery));
+            joins.deliver(piece, &mut self.cx.deliveries);
         }
     }
 
@@ -279,9 +279,8 @@ impl<'a> Shard<'a> {
     fn post_mail(&mut self) {
         let (team, number, now) = (self.team, self.number, self.cx.step.until);
         let mut deliveries = std::mem::take(&mut self.cx.deliveries);
-        for delivery in deliveries.extract_if(.., |it| team.find(it.ready.message.dst).0 != number)
-        {
-            team.mail_for(delivery.ready.message.dst, delivery.at).deliveries.push(delivery);
+        for delivery in deliveries.extract_if(.., |it| team.find(it.envelope.dst).0 != number) {
+            team.mail_for(delivery.envelope.dst, delivery.at).deliveries.push(delivery);
         }
         self.deliver(&mut deliveries);
         self.cx.deliveries = deliveries;
@@ -310,11 +309,11 @@ impl<'a> Shard<'a> {
         while let Some(delivery) = deliveries.next() {
             for stage in 0..if self.is_large { 2 } else { 0 } {
                 if let Some(later) = deliveries.as_slice().get(15 - stage * 8) {
-                    let (_, domain, host) = self.team.find(later.ready.message.dst);
+                    let (_, domain, host) = self.team.find(later.envelope.dst);
                     self.domains[domain].hosts[host as usize].prefetch_for_delivery(stage);
                 }
             }
-            let (_, domain, host) = self.team.find(delivery.ready.message.dst);
+            let (_, domain, host) = self.team.find(delivery.envelope.dst);
             self.next_events[domain] = self.next_events[domain].min(delivery.at);
             self.domains[domain].expect(host, delivery);
         }

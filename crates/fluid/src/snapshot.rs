@@ -65,7 +65,7 @@ pub(crate) fn take(
 ) -> HandOver {
     let mut hosts = Vec::from_iter(domains.iter().flat_map(|domain| &domain.hosts));
     hosts.sort_by_key(|host| host.runner.host());
-    let deliveries = || hosts.iter().flat_map(|host| &host.deliveries);
+    let deliveries = || hosts.iter().flat_map(|host| host.deliveries.iter());
     let mut arriving = Arriving::from_iter(deliveries().map(|it| (it.src, it.qp, it.sequence)));
     let mut states = Vec::from_iter(hosts.iter().map(|host| HostState {
         runner: host.runner.clone(),
@@ -75,10 +75,11 @@ pub(crate) fn take(
     // The deliveries that no QP has claimed are those of clear-to-sends.
     for delivery in deliveries().filter(|it| arriving.contains(&(it.src, it.qp, it.sequence))) {
         let sender = hosts.partition_point(|host| host.runner.host() < delivery.src);
+        let message = delivery.envelope.clear_to_send();
         states[sender].clear_to_sends.push(UnderWay {
-            message: delivery.ready.clone(),
+            sent: message.message.bytes,
+            message,
             posted_at: time(now),
-            sent: delivery.ready.message.bytes,
             arrived: Bytes::ZERO,
             is_delivered: false,
         });

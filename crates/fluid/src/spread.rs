@@ -94,7 +94,11 @@ impl Spread {
 }
 
 /// Returns some of so many `parts` of a `whole`. All parts add up to it exactly.
+#[inline]
 pub(crate) fn part_of(whole: u64, some: Range<u64>, parts: u64) -> u64 {
-    let before = |part| (u128::from(whole) * u128::from(part) / u128::from(parts)) as u64;
+    let before = |part: u64| match whole.checked_mul(part) {
+        Some(product) => product / parts,
+        None => (u128::from(whole) * u128::from(part) / u128::from(parts)) as u64,
+    };
     before(some.end) - before(some.start)
 }

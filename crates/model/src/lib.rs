@@ -165,7 +165,7 @@ pub use nic::Forecast;
 pub use node::{ComingRun, Node};
 pub use packet_pool::PacketPool;
 pub use path_lengths::PathCache;
-pub use prefetch::{prefetch, prefetch_lines, prefetch_start, prefetch_to_write};
+pub use prefetch::{prefetch, prefetch_lines, prefetch_place, prefetch_start, prefetch_to_write};
 pub use round_trips::UnloadedPaths;
 pub use runner::WorkloadRunner;
 pub use switch::SwitchScratch;

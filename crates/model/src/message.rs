@@ -82,12 +82,17 @@ pub(crate) struct Outcome {
     /// See [`crate::workload::ReadyMessage::is_joined`].
     pub is_joined: bool,
     pub status: CompletionStatus,
+    /// The index of the message's channel among those of its kind, or [`Self::UNKNOWN_CHANNEL`]. It only helps a rank to
+    /// find the connection sooner.
+    pub channel: u8,
 }
 
 impl Outcome {
+    pub const UNKNOWN_CHANNEL: u8 = u8::MAX;
+
     /// Returns the outcome of a message that is not a coarse unit.
     pub fn of(id: MessageId, status: CompletionStatus) -> Self {
-        Self { id, slices: 1, is_joined: false, status }
+        Self { id, slices: 1, is_joined: false, status, channel: Self::UNKNOWN_CHANNEL }
     }
 }
 

@@ -63,6 +63,14 @@ pub fn prefetch_start<T>(items: &[T]) {
     prefetch_line(items.as_ptr().cast());
 }
 
+/// Starts loading the place of the first of the `items`. This is harmless if the slice is empty.
+#[inline(always)]
+pub fn prefetch_place<T>(items: &[T]) {
+    let first = items.as_ptr().cast::<u8>();
+    (0..size_of::<T>()).step_by(CACHE_LINE).for_each(|it| prefetch_line(first.wrapping_add(it)));
+    prefetch_line(first.wrapping_add(size_of::<T>() - 1));
+}
+
 /// Starts loading the first cache line of the item at `index`. This is harmless if there is none.
 #[inline(always)]
 pub(crate) fn prefetch_item<T>(items: &[T], index: usize) {

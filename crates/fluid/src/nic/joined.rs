@@ -3,8 +3,9 @@
 use std::iter::StepBy;
 use std::ops::Range;
 
-use fabric_model::ids::{MessageId, QpId};
-use fabric_model::record::{Event, Posting};
+use fabric_model::ids::QpId;
+use fabric_model::prefetch;
+use fabric_model::record::Posting;
 use fabric_model::units::{Bytes, Duration};
 use fabric_model::workload::ReadyMessage;
 
@@ -20,27 +21,34 @@ type Channels = StepBy<Range<u8>>;
 
 impl Nic {
     #[inline(never)]
-    pub(super) fn post_joined(&mut self, post: Post, channels: Channels, cx: &Context<'_>) {
-        let key = (key_of(&post.ready), channels.len() as u8, channels.clone().next_back());
+    pub(super) fn post_joined(
+        &mut self,
+        unit: &ReadyMessage,
+        post: Post,
+        channels: Channels,
+        cx: &Context<'_>,
+    ) {
+        let key = (key_of(unit), channels.len() as u8, channels.clone().next_back());
         let index = match self.spread_indexes.get(&key) {
             Some(&index) if !self.spreads[index as usize].has_had_cnps(&self.qps) => index,
             earlier => {
                 let spread = match earlier {
                     Some(&index) => self.spreads[index as usize].without_bundles(),
-                    None => self.open_spread(&post.ready, channels, cx),
+                    None => self.open_spread(unit, channels, cx),
                 };
                 self.spread_indexes.insert(key, self.spreads.len() as u32);
                 self.spreads.push(spread);
                 self.spreads.len() as u32 - 1
             }
         };
-        let pieces = self.spreads[index as usize].cut(&post.ready);
+        let pieces = self.spreads[index as usize].cut(unit);
         pieces.iter().for_each(|it| self.qps[it.slot as usize].prefetch_for_posting());
-        let id = self.completions.joins.add((post.ready.clone(), post.at), index, pieces.clone());
-        for piece in pieces {
-            let mut ready = post.ready.clone();
+        let id = self.completions.joins.add((unit.clone(), post.at), index, pieces.clone());
+        pieces.iter().for_each(|it| self.qps[it.slot as usize].prefetch_place_of_message());
+        let mut ready = unit.clone();
+        for piece in &pieces {
             ready.message.bytes = Bytes(piece.bytes);
-            self.post_to_qp(Post { ready, slot: piece.slot, ..post }, Some(id), cx);
+            self.post_to_qp(&ready, Post { slot: piece.slot, ..post }, Some(id), cx);
         }
     }
 
@@ -92,26 +100,35 @@ impl Nic {
     pub fn tally_joined(&mut self, join: &Join, cleared: Picos, now: Picos, cx: &mut Context<'_>) {
         let (fabric, spread) = (cx.net.fabric, &mut self.spreads[join.spread as usize]);
         let is_first = !std::mem::replace(&mut spread.is_recorded, true);
-        let has_channels = is_first || spread.carriers.iter().any(|it| it.members.len() == 1);
-        let ids_per_channel =
-            if has_channels { join.unit.ids_per_channel(&fabric.loads) } else { 0 };
+        let mut ids_per_channel = None;
+        join.pieces.iter().for_each(|piece| {
+            let first = spread.carriers[piece.carrier as usize].members[0];
+            prefetch(&self.qps[first as usize].tally);
+        });
+        let posting = Posting { start: time(join.posted_at), qp: QpId(0), sequence: 0 };
         for piece in &join.pieces {
             let members = &spread.carriers[piece.carrier as usize].members;
             let count = if is_first { members.len().min(piece.slices as usize) } else { 1 } as u64;
+            let whole =
+                slices_of(&join.unit, posting, cleared, [piece.delivered_at, piece.acked_at]);
             for (index, &slot) in (0..count).zip(members) {
-                let qp = &mut self.qps[slot as usize];
-                let posting =
-                    Posting { start: time(join.posted_at), qp: QpId(qp.id), sequence: qp.posted };
-                let times = [piece.delivered_at, piece.acked_at];
-                let mut slices = slices_of(&join.unit, posting, cleared, times);
-                let own = part_of(piece.slices.into(), index..index + 1, count);
-                let in_flight = part_of(slices.in_flight.as_picos(), 0..own, slices.count);
-                (slices.count, slices.in_flight) = (own, Duration::from_picos(in_flight));
-                slices.first.bytes = Bytes(part_of(piece.bytes, index..index + 1, count));
-                let channel = u64::from(qp.channel - join.unit.channel);
-                slices.first.id = MessageId(slices.first.id.0 + channel * ids_per_channel);
-                if let Some(earlier) = qp.tally.add(slices, fabric) {
-                    cx.record(now, self.host, Event::SlicesEnded(Box::new(earlier)));
+                let share =
+                    |all| if count == 1 { all } else { part_of(all, index..index + 1, count) };
+                let (qp, mut slices) = (&mut self.qps[slot as usize], whole);
+                slices.count = share(piece.slices.into());
+                let in_flight = part_of(whole.in_flight.as_picos(), 0..slices.count, whole.count);
+                slices.in_flight = Duration::from_picos(in_flight);
+                slices.first.bytes = Bytes(share(piece.bytes));
+                if qp.tally.extend(&slices) {
+                    continue;
+                }
+                slices.posting = Posting { qp: QpId(qp.id), sequence: qp.posted, ..posting };
+                if is_first || spread.carriers.iter().any(|it| it.members.len() == 1) {
+                    let ids = ids_per_channel
+                        .get_or_insert_with(|| join.unit.ids_per_channel(&fabric.loads));
+                    slices.first.id.0 += u64::from(qp.channel - join.unit.channel) * *ids;
+                }
+                if qp.tally.begin(slices, (now, self.host), cx) {
                     self.qps[piece.slot as usize].has_backed_off = false;
                 }
             }

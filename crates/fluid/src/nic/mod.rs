@@ -152,41 +152,38 @@ impl Nic {
         }
     }
 
-    /// Chooses the QP for a `post`. Returns false if the message has been sent without one.
+    /// Chooses the QP for a message that is `ready`, unless that is a joined unit or can be sent without one.
     #[inline]
-    pub fn assign(&mut self, post: &mut Post, cx: &mut Context<'_>) -> bool {
-        let key = key_of(&post.ready);
-        if post.ready.message.id.is_clear_to_send()
+    pub fn assign(&mut self, ready: &ReadyMessage, post: &mut Post, cx: &mut Context<'_>) {
+        let key = key_of(ready);
+        if ready.message.id.is_clear_to_send()
             && !cx.net.fabric.receivers_learn_at_ack()
-            && self.clear_to_sends.send(
-                (self.host, key),
-                &post.ready,
-                post.at,
-                &mut self.opener,
-                cx,
-            )
+            && self.clear_to_sends.send((self.host, key), ready, post.at, &mut self.opener, cx)
         {
-            return false;
-        }
-        if post.ready.joined_channels().is_none() {
-            post.slot = self.qp_for(key, &post.ready, cx);
+            post.slot = Post::SENT;
+        } else if ready.joined_channels().is_none() {
+            post.slot = self.qp_for(key, ready, cx);
             self.qps[post.slot as usize].prefetch_for_posting();
         }
-        true
     }
 
     #[inline]
-    pub fn post(&mut self, post: &Post, cx: &Context<'_>) {
-        let post = post.clone();
-        match post.ready.joined_channels() {
-            Some(channels) => self.post_joined(post, channels, cx),
-            None => self.post_to_qp(post, None, cx),
+    pub fn post(&mut self, ready: &ReadyMessage, post: Post, cx: &Context<'_>) {
+        match ready.joined_channels() {
+            Some(channels) => self.post_joined(ready, post, channels, cx),
+            None => self.post_to_qp(ready, post, None, cx),
         }
     }
 
     #[inline]
-    fn post_to_qp(&mut self, post: Post, join: Option<JoinId>, cx: &Context<'_>) {
-        let Post { ready, at: now, slot: id, .. } = post;
+    fn post_to_qp(
+        &mut self,
+        ready: &ReadyMessage,
+        post: Post,
+        join: Option<JoinId>,
+        cx: &Context<'_>,
+    ) {
+        let Post { at: now, slot: id, .. } = post;
         let qp = &mut self.qps[id as usize];
         if qp.epoch != cx.net.epoch {
             qp.follow_routes(cx);

@@ -8,6 +8,7 @@ use crate::board::TAG_BUCKETS;
 use crate::clock::{NEVER, Picos};
 use crate::completions::{Completion, Completions};
 use crate::context::{Context, Delivery};
+use crate::joins::PieceDelivery;
 
 impl Qp {
     /// Ends a step: moves the QP's bytes, delivers its messages and sends feedback on its way.
@@ -223,20 +224,21 @@ impl Qp {
             let earliest = if net.has_acks_within_steps { step.from } else { step.until } + 1000;
             self.last_ack = self.last_ack.max(at + self.route.back + ack_wait).max(earliest);
             let (src, sequence) = (self.address.src, first_sequence + u64::from(self.arriving));
-            let delivery = Delivery {
-                at,
-                posted_at: message.posted_at,
-                src,
-                qp: self.id,
-                sequence,
-                ready: message.ready.clone(),
-            };
             match message.join {
-                Some(id) => cx.pieces.push((id, self.slot, delivery)),
-                None => cx.deliveries.push(delivery),
+                Some(join) => cx.pieces.push(PieceDelivery { at, src, join, slot: self.slot }),
+                None => {
+                    let (posted_at, envelope) = (message.posted_at, message.ready.envelope());
+                    cx.deliveries.push(Delivery {
+                        at,
+                        posted_at,
+                        src,
+                        qp: self.id,
+                        sequence,
+                        envelope,
+                    });
+                }
             }
-            let completion =
-                Completion { at: self.last_ack, qp: self.slot, join: message.join, is_acked: true };
+            let completion = Completion::of(message, self.slot, self.last_ack, true);
             match paused_class {
                 Some(class) => {
                     completions.add_behind_queues(completion, &self.route.acks, class, cx)

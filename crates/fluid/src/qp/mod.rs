@@ -272,7 +272,7 @@ impl Qp {
     #[inline]
     pub fn post(
         &mut self,
-        ready: ReadyMessage,
+        ready: &ReadyMessage,
         join: Option<JoinId>,
         now: Picos,
         cx: &Context<'_>,
@@ -294,13 +294,9 @@ impl Qp {
         let others = (self.messages.len() - self.sending as usize).min(254) as u8;
         self.most_waiting = match self.messages.back() {
             _ if others == 0 => 1,
-            Some(last) if last.yields_to(&ready) => self.most_waiting,
+            Some(last) if last.yields_to(ready) => self.most_waiting,
             _ => self.most_waiting.max(others + 1),
         };
-        // An empty ring buffer starts again at its first slot, which is the likeliest to be in the cache.
-        if self.messages.is_empty() {
-            self.messages.clear();
-        }
         self.messages.push_back(Posted {
             end: self.end,
             posted_at: now,
@@ -309,7 +305,7 @@ impl Qp {
             window_of_others: 0,
             join,
             last_byte_at: now,
-            ready,
+            ready: ready.clone(),
         });
     }
 
@@ -327,10 +323,14 @@ impl Qp {
 
     /// Removes the oldest message, which has ended.
     #[inline]
-    pub fn pop_message(&mut self) -> Posted {
+    pub fn pop_message(&mut self) {
         self.sending -= 1;
         self.arriving -= 1;
-        self.messages.pop_front().expect("a completion has its message")
+        self.messages.pop_front();
+        // An empty ring buffer starts again at its first slot, which is the likeliest to be in the cache.
+        if self.messages.is_empty() {
+            self.messages.clear();
+        }
     }
 
     /// Fails every message that has not arrived, and whose time is up. Nothing of the QP may be under way. Returns when
@@ -343,12 +343,7 @@ impl Qp {
             if oldest.posted_at + patience > cx.step.until {
                 return Some(oldest.posted_at + patience);
             }
-            completions.add(Completion {
-                at: self.last_ack,
-                qp: self.slot,
-                join: oldest.join,
-                is_acked: false,
-            });
+            completions.add(Completion::of(oldest, self.slot, self.last_ack, false));
             (self.sent, self.arrived) = (oldest.end, oldest.end);
             self.arriving += 1;
             self.sending = self.arriving;

@@ -15,6 +15,15 @@ impl Qp {
         prefetch(&self.posted);
     }
 
+    /// Starts loading the last message, and the place that the next will most likely have.
+    #[inline]
+    pub fn prefetch_place_of_message(&self) {
+        let last = self.messages.back().map(std::slice::from_ref);
+        last.inspect(|it| prefetch(&it[0].ready));
+        let place = last.map_or(self.messages.as_slices().0, |it| &it[1..]);
+        fabric_model::prefetch_place(place);
+    }
+
     /// Starts loading the fields that every visit needs.
     #[inline]
     pub fn prefetch_for_settling(&self) {

@@ -25,7 +25,9 @@ use crate::packet::{Arrival, Frame, HostEvent, MessageTrailer, OutOfBandEvent};
 use crate::prefetch::{prefetch, prefetch_start};
 use crate::record::{Ending, Event};
 use crate::units::{Bytes, Time};
-use crate::workload::{CompletionStatus, Dependency, Outcome, ReadyMessage, SortedQueue, Workload};
+use crate::workload::{
+    CompletionStatus, Dependency, Envelope, Outcome, ReadyMessage, SortedQueue, Workload,
+};
 use dependencies::{announce_failure, receiver_awaits_news, trailer_of};
 pub(crate) use dilated::Shifts;
 use scale_up::ScaleUpLink;
@@ -148,6 +150,23 @@ impl WorkloadRunner {
         }
     }
 
+    /// Starts loading what a message on this [channel](ReadyMessage::channel) will need when it arrives or ends. It reads what
+    /// step 0 of [`Self::prefetch`] has loaded. This affects only speed.
+    #[inline(always)]
+    pub fn prefetch_channel(&self, channel: u8) {
+        self.workload.prefetch_channel(channel);
+    }
+
+    /// Starts loading what the timers before `until` will need. It reads what step 1 of [`Self::prefetch`] has loaded. This
+    /// affects only speed.
+    #[inline]
+    pub fn prefetch_due(&self, until: Time) {
+        if self.scale_up_timer != Time::NEVER || self.ended_units.len() > 0 {
+            self.prefetch_tables();
+        }
+        self.workload.prefetch_due(until);
+    }
+
     /// Does what is due at `now`, which must be [`Self::next_timer`].
     pub fn on_timer(&mut self, fabric: &Fabric, now: Time, out: &mut Outbox) {
         self.act(fabric, now, out, |runner, cx| {
@@ -160,6 +179,13 @@ impl WorkloadRunner {
     #[inline]
     pub fn take_due(&mut self) -> impl Iterator<Item = ReadyMessage> {
         self.due.drain(..)
+    }
+
+    /// Exchanges the list to which the runner appends its due messages with another `list`. An engine that lends one list to
+    /// many runners in turn need not move their messages, and the runners then have no room of their own.
+    #[inline(always)]
+    pub fn swap_due(&mut self, list: &mut Vec<ReadyMessage>) {
+        std::mem::swap(&mut self.due, list);
     }
 
     /// Takes an event that another host's runner has sent. It is handled at its own time, which must
@@ -186,17 +212,60 @@ impl WorkloadRunner {
         message: &ReadyMessage,
         out: &mut Outbox,
     ) {
+        self.on_arrival(fabric, now, &message.envelope(), out);
+    }
+
+    /// Does as [`Self::on_delivered`], for the message that has this `envelope`.
+    #[inline(always)]
+    pub fn on_arrival(
+        &mut self,
+        fabric: &Fabric,
+        now: Time,
+        envelope: &Envelope,
+        out: &mut Outbox,
+    ) {
+        if !envelope.subscribers.is_empty()
+            || !self.on_message_of_ring::<false>(fabric, now, envelope.outcome(), out)
+        {
+            self.on_other_arrival(fabric, now, envelope, out);
+        }
+    }
+
+    #[inline(never)]
+    fn on_other_arrival(
+        &mut self,
+        fabric: &Fabric,
+        now: Time,
+        envelope: &Envelope,
+        out: &mut Outbox,
+    ) {
         self.act(fabric, now, out, |runner, cx| {
-            if message.subscribers.is_empty() && !fabric.receivers_learn_at_ack() {
-                runner.complete(message.outcome(CompletionStatus::Succeeded), cx);
+            if envelope.subscribers.is_empty() && !fabric.receivers_learn_at_ack() {
+                runner.complete(envelope.outcome(), cx);
             } else {
-                runner.deliver(&trailer_of(message), cx);
+                let (id, subscribers) = (envelope.id, envelope.subscribers.clone());
+                runner.deliver(&MessageTrailer { id, sequence: 0, subscribers }, cx);
             }
         });
     }
 
     /// Tells the runner that the last ACK of its own `message` has arrived.
+    #[inline(always)]
     pub fn on_acked(
+        &mut self,
+        fabric: &Fabric,
+        now: Time,
+        message: &ReadyMessage,
+        out: &mut Outbox,
+    ) {
+        let outcome = message.outcome(CompletionStatus::Succeeded);
+        if !self.on_message_of_ring::<true>(fabric, now, outcome, out) {
+            self.on_other_ack(fabric, now, message, out);
+        }
+    }
+
+    #[inline(never)]
+    fn on_other_ack(
         &mut self,
         fabric: &Fabric,
         now: Time,
@@ -207,6 +276,35 @@ impl WorkloadRunner {
             cx.announce_ack(|| (message.message.dst, trailer_of(message)));
             runner.note_outcome(message.outcome(CompletionStatus::Succeeded));
         });
+    }
+
+    /// See [`Workload::on_message_of_ring`]. A coarse runner has no split units, and its receivers do not wait for ACKs.
+    #[inline(always)]
+    fn on_message_of_ring<const IS_OWN: bool>(
+        &mut self,
+        fabric: &Fabric,
+        now: Time,
+        outcome: Outcome,
+        out: &mut Outbox,
+    ) -> bool {
+        let earlier = self.due.len();
+        let is_of_ring = self.is_coarse
+            && self.workload.on_message_of_ring::<IS_OWN>(
+                now,
+                outcome,
+                &fabric.loads,
+                &mut self.due,
+            );
+        if is_of_ring {
+            self.act(
+                fabric,
+                now,
+                out,
+                #[inline(always)]
+                |runner, cx| runner.dispatch(earlier, cx),
+            );
+        }
+        is_of_ring
     }
 
     /// Tells the runner that the network has given up on its own `message`. If only the ACKs were
@@ -264,6 +362,7 @@ impl WorkloadRunner {
     }
 
     /// Takes a `step`, and then tells the workload of every message that has ended.
+    #[inline(always)]
     fn act(
         &mut self,
         fabric: &Fabric,

@@ -10,6 +10,7 @@ mod builder;
 mod checkpoints;
 mod collective;
 mod downtime;
+mod envelope;
 mod flow_list;
 mod flow_schedule;
 mod host_index;
@@ -37,6 +38,7 @@ pub use collective::{
     Algorithm, CLEAR_TO_SEND_BYTES, Call, Collective, Communicator, Crossing, Launch, Operation,
     Plan, SliceRoute, Stragglers, Volume, nic_of,
 };
+pub use envelope::Envelope;
 pub use flow_list::{FlowList, FlowTotals};
 pub use host_index::HostIndex;
 pub(crate) use incast::largest_incast;
@@ -222,6 +224,18 @@ impl Workload {
         self.participants.current().inspect(|it| it.prefetch());
     }
 
+    /// See [`crate::WorkloadRunner::prefetch_channel`].
+    #[inline(always)]
+    pub(crate) fn prefetch_channel(&self, channel: u8) {
+        self.participants.current_of_nccl().inspect(|it| it.prefetch_channel(channel));
+    }
+
+    /// Starts loading the thread groups whose timers are due before `until`.
+    #[inline]
+    pub(crate) fn prefetch_due(&self, until: Time) {
+        self.participants.current_of_nccl().inspect(|it| it.prefetch_due(until));
+    }
+
     /// Returns about how many timers the collective that had the last event has set.
     #[inline]
     pub(crate) fn timers(&self) -> usize {
@@ -373,10 +387,13 @@ impl Workload {
     pub(crate) fn on_message_completed(
         &mut self,
         now: Time,
-        Outcome { id, slices, is_joined, status }: Outcome,
+        outcome @ Outcome { id, slices, is_joined, status, .. }: Outcome,
         loads: &[Load],
         ready: &mut Vec<ReadyMessage>,
     ) {
+        if self.on_message_of_ring::<false>(now, outcome, loads, ready) {
+            return;
+        }
         self.on_dependency_resolved(now, Dependency::Delivered(id), status);
         let completion = |id, kind| Completion { id, kind, slices, is_joined, status };
         let Some(id) = id.cleared_message() else {
@@ -395,11 +412,11 @@ impl Workload {
     pub(crate) fn on_message_acked(
         &mut self,
         now: Time,
-        Outcome { id, slices, is_joined, status }: Outcome,
+        outcome @ Outcome { id, slices, is_joined, status, .. }: Outcome,
         loads: &[Load],
         ready: &mut Vec<ReadyMessage>,
     ) {
-        if id.cleared_message().is_some() {
+        if id.is_clear_to_send() || self.on_message_of_ring::<true>(now, outcome, loads, ready) {
             return;
         }
         self.on_dependency_resolved(now, Dependency::Acked(id), status);
@@ -412,6 +429,44 @@ impl Workload {
             loads,
             ready,
         );
+    }
+
+    /// Does what [`Self::on_message_acked`] does if the message `IS_OWN`, and else what [`Self::on_message_completed`] does,
+    /// if it has arrived on an open connection of the ring that had the last event. Returns whether that is so.
+    ///
+    /// Most messages are such, and most of those only change a count. They need no look at the ring's plan.
+    #[inline(always)]
+    pub(crate) fn on_message_of_ring<const IS_OWN: bool>(
+        &mut self,
+        now: Time,
+        outcome: Outcome,
+        loads: &[Load],
+        ready: &mut Vec<ReadyMessage>,
+    ) -> bool {
+        if outcome.channel == Outcome::UNKNOWN_CHANNEL || self.schedule.is_some() || self.has_writes
+        {
+            return false;
+        }
+        let may_go_on = self.participants.count_in_ring::<IS_OWN>(now, outcome);
+        if may_go_on == Some(true) {
+            self.advance_ring(now, outcome.channel, loads, ready);
+        }
+        may_go_on.is_some()
+    }
+
+    #[inline(never)]
+    fn advance_ring(
+        &mut self,
+        now: Time,
+        channel: u8,
+        loads: &[Load],
+        ready: &mut Vec<ReadyMessage>,
+    ) {
+        let ended =
+            self.participants.act(loads, |it, launch| it.advance_ring(now, channel, launch, ready));
+        if let Some(ended) = ended {
+            self.on_operation_ended(now, ended, loads, ready);
+        }
     }
 
     /// Passes a completion to the operation that it belongs to.

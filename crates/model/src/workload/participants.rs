@@ -8,8 +8,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::collective::{Completion, Participant};
-use super::{CompletionStatus, Granularity, Launch, Load, ReadyMessage};
+use super::collective::{Completion, NcclProgress, Participant};
+use super::{CompletionStatus, Granularity, Launch, Load, Outcome, ReadyMessage};
 use crate::ids::TagId;
 use crate::units::Time;
 
@@ -151,6 +151,23 @@ impl Participants {
         let ended = Ended { member: running.owner.member, first_id: running.ids.start, status };
         self.current = None;
         Some(ended)
+    }
+
+    /// See [`NcclProgress::count_in_ring`].
+    #[inline(always)]
+    pub fn count_in_ring<const IS_OWN: bool>(
+        &mut self,
+        now: Time,
+        outcome: Outcome,
+    ) -> Option<bool> {
+        let running = self.current.as_mut()?;
+        running.participant.of_nccl_mut()?.count_in_ring::<IS_OWN>(outcome, running.timer <= now)
+    }
+
+    /// Returns the one that had the last event, if it takes NCCL's steps.
+    #[inline(always)]
+    pub fn current_of_nccl(&self) -> Option<&NcclProgress> {
+        self.current()?.of_nccl()
     }
 
     /// Returns the operation that has this first message id, with its participant.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Load, launch_of};
 use crate::ids::MessageId;
-use crate::message::{CompletionStatus, Message, Outcome, Subscribers};
+use crate::message::{CompletionStatus, MAX_CHANNELS, Message, Outcome, Subscribers};
 use crate::units::{Bytes, Duration, Time};
 
 const ONLY_COLLECTIVES: &str = "only collectives join messages";
@@ -236,10 +236,10 @@ impl ReadyMessage {
 
     #[inline(always)]
     pub(crate) fn outcome(&self, status: CompletionStatus) -> Outcome {
-        if self.is_single() {
-            return Outcome::of(self.message.id, status);
-        }
-        Outcome { id: self.message.id, slices: self.slices(), is_joined: self.is_joined(), status }
+        let (slices, is_joined) =
+            if self.is_single() { (1, false) } else { (self.slices(), self.is_joined()) };
+        let channel = self.channel % MAX_CHANNELS;
+        Outcome { id: self.message.id, slices, is_joined, status, channel }
     }
 }
 

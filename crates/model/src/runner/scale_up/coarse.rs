@@ -11,6 +11,8 @@ use smallvec::SmallVec;
 use super::{latency, time_on_link};
 use crate::context::Context;
 use crate::ids::{NodeId, QpId};
+use crate::message::MAX_CHANNELS;
+use crate::prefetch::prefetch_table;
 use crate::record::{Ending, Event, Posting, Slices, Waiting};
 use crate::runner::Endings;
 use crate::units::{Duration, Time};
@@ -39,6 +41,7 @@ struct Unit {
     slices: u32,
     stripes: u8,
     is_joined: bool,
+    channel: u8,
     is_last: bool,
     extra_latencies: f32,
     ready_at: Time,
@@ -53,14 +56,21 @@ struct Unit {
 
 impl Unit {
     fn outcome(&self) -> Outcome {
-        let Self { message, slices, is_joined, .. } = *self;
-        Outcome { id: message.id, slices, is_joined, status: CompletionStatus::Succeeded }
+        let Self { message, slices, is_joined, channel, .. } = *self;
+        Outcome { id: message.id, slices, is_joined, status: CompletionStatus::Succeeded, channel }
     }
 }
 
 impl Units {
     pub fn is_empty(&self) -> bool {
         self.units.len() == self.free_indexes.len()
+    }
+
+    /// Starts loading the units into the CPU cache, unless they take more than so many `bytes`.
+    pub fn prefetch_all(&self, bytes: usize) {
+        prefetch_table(&self.units, bytes);
+        prefetch_table(&self.newest, bytes);
+        prefetch_table(&self.free_indexes, bytes);
     }
 
     pub fn keep_totals(&mut self, keeps_totals: bool) {
@@ -97,6 +107,7 @@ impl Units {
             slices: ready.slices(),
             stripes,
             is_joined: ready.is_joined(),
+            channel: ready.channel % MAX_CHANNELS,
             is_last,
             extra_latencies: ready.extra_latencies().unwrap_or_default(),
             ready_at: ready.ready_at().unwrap_or(cx.now),

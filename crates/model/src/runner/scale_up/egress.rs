@@ -135,6 +135,9 @@ impl Egress {
     pub fn prefetch_tables(&self, bytes: usize) {
         self.acks.prefetch_all(bytes);
         self.link.prefetch_all(bytes);
+        if !self.units.is_empty() {
+            self.units.prefetch_all(bytes);
+        }
         let (front, back) = self.connections.open.as_slices();
         [front, back].into_iter().for_each(|open| prefetch_table(open, bytes));
         self.messages.queues.prefetch_all(bytes);

@@ -24,7 +24,7 @@ pub use communicator::Communicator;
 pub use communicator::nic_of;
 pub use crossings::Crossing;
 pub use nccl::CLEAR_TO_SEND_BYTES;
-pub(crate) use nccl::RingPlace;
+pub(crate) use nccl::{Progress as NcclProgress, RingPlace};
 pub(crate) use participant::{Completion, CompletionKind, Participant, Remaining};
 pub use plan::{Launch, Plan, SliceRoute, Volume};
 pub(super) use rank::Rank;

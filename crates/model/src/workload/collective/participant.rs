@@ -150,6 +150,28 @@ impl Participant {
         }
     }
 
+    #[inline(always)]
+    pub fn of_nccl(&self) -> Option<&nccl::Progress> {
+        if let Progress::Nccl(progress) = &self.progress { Some(progress) } else { None }
+    }
+
+    #[inline(always)]
+    pub fn of_nccl_mut(&mut self) -> Option<&mut nccl::Progress> {
+        if let Progress::Nccl(progress) = &mut self.progress { Some(progress) } else { None }
+    }
+
+    /// Lets a `channel` go on, after [`nccl::Progress::count_in_ring`] has found that it may.
+    #[inline(always)]
+    pub fn advance_ring(
+        &mut self,
+        now: Time,
+        channel: u8,
+        launch: Launch<'_>,
+        ready: &mut Vec<ReadyMessage>,
+    ) {
+        self.of_nccl_mut().expect("it is a ring").advance_ring(now, channel, launch, ready);
+    }
+
     /// Does whatever is due by `now`. A call when nothing is due is harmless.
     #[inline(always)]
     pub fn on_timer(&mut self, now: Time, launch: Launch<'_>, ready: &mut Vec<ReadyMessage>) {

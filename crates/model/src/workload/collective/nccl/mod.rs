@@ -28,7 +28,8 @@ use serde::{Deserialize, Serialize};
 
 pub(super) use collapsed::{Collapsed, CollapsedProgress};
 pub(crate) use dilation::RingPlace;
-pub(super) use progress::{Joined, Progress};
+pub(super) use progress::Joined;
+pub(crate) use progress::Progress;
 pub use transport::CLEAR_TO_SEND_BYTES;
 pub(super) use transport::Transport;
 

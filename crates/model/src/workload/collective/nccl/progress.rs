@@ -6,6 +6,7 @@
 //! produces is handed to the NIC when the step's latency has passed and its own clear-to-send has come.
 //! It leaves the send buffer when it is acknowledged.
 
+mod by_channel;
 mod dilated;
 mod joined;
 mod joined_ring;
@@ -21,6 +22,7 @@ use crate::prefetch::{prefetch, prefetch_table};
 use crate::units::{Duration, Time};
 use crate::workload::collective::{Completion, CompletionKind, Launch, Remaining};
 use crate::workload::{CompletionStatus, Granularity, ReadyMessage, Role, SortedQueue};
+use by_channel::Numbering;
 use dilated::Dilated;
 pub(in crate::workload::collective) use joined::Joined;
 use joined_ring::JoinedRing;
@@ -30,7 +32,7 @@ const MAX_PREFETCHED_GROUPS: usize = 4;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(C)]
-pub(in crate::workload::collective) struct Progress {
+pub(crate) struct Progress {
     thread_groups: Vec<ThreadGroup>,
     shared: Shared,
 }
@@ -39,6 +41,7 @@ pub(in crate::workload::collective) struct Progress {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(C)]
 struct Shared {
+    numbering: Numbering,
     /// When the latency of a slice will have passed, for each thread group.
     timers: SortedQueue<(Time, u32)>,
     /// When the rank's start-up latency has passed.
@@ -93,6 +96,7 @@ enum Posted {
 impl Progress {
     pub fn new(rank: usize) -> Self {
         let shared = Shared {
+            numbering: Numbering::NONE,
             timers: SortedQueue::default(),
             started_at: Time::NEVER,
             unacked: 0,
@@ -121,6 +125,7 @@ impl Progress {
         let event = &mut Event { now, transport: Transport::new(&launch), ready };
         let shared = &mut self.shared;
         shared.status = status;
+        shared.numbering = Numbering::of(event.transport.schedule);
         shared.started_at = now + event.transport.schedule.start_latency;
         shared.running = event.transport.pattern().thread_groups();
         if let Granularity::Coarse { dilates_rings: true, .. } = shared.granularity

@@ -43,7 +43,7 @@ impl Progress {
     }
 
     /// Does what [`Self::begin`] does, and returns the state that takes the place of this one.
-    pub fn begin_joined(
+    pub(in crate::workload::collective) fn begin_joined(
         &self,
         now: Time,
         launch: Launch<'_>,
@@ -86,7 +86,9 @@ impl Progress {
             return;
         }
         let id = if kind == CompletionKind::Cleared { id.clear_to_send() } else { id };
-        for part in launch.separate(Outcome { id, slices, is_joined, status }, Time::NEVER) {
+        for part in
+            launch.separate(Outcome { slices, is_joined, ..Outcome::of(id, status) }, Time::NEVER)
+        {
             let id = part.message.id.cleared_message().unwrap_or(part.message.id);
             let part = Completion { id, slices: part.slices(), is_joined: false, ..completion };
             self.on_completion(now, part, launch, ready);
