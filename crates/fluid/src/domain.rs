@@ -8,10 +8,10 @@ use fabric_model::topology::Topology;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::arbiter::Sender;
 use crate::clock::{NEVER, Picos, SLOT};
 use crate::context::{Context, Delivery, Post};
 use crate::host::Host;
+use crate::nic::Visits;
 
 /// Where a host is: the index of its domain, and its index in that.
 #[derive(Debug, Clone, Copy, Default)]
@@ -154,10 +154,10 @@ impl Domain {
         self.wakes.iter().enumerate().filter(move |it| *it.1 < until).map(|it| it.0)
     }
 
-    /// Lets the NIC of the host at this `index` send. `senders` is scratch space.
+    /// Lets the NIC of the host at this `index` send.
     #[inline]
-    pub fn send(&mut self, index: usize, senders: &mut Vec<Sender>, cx: &mut Context<'_>) {
-        self.hosts[index].nic.send(self.events[index], senders, cx);
+    pub fn send(&mut self, index: usize, visits: &mut Visits, cx: &mut Context<'_>) {
+        self.hosts[index].nic.send(self.events[index], visits, cx);
     }
 
     /// Ends the step of the host at this `index`.

@@ -4,7 +4,9 @@
 //! So a lane with many QPs lets only a few send in each step, in turn, and each sends for several steps at
 //! once. A QP that waits for its turn, its pacer, an ACK or a queue costs only a look at its [`Entry`].
 
-use fabric_model::prefetch;
+use std::ops::Range;
+
+use fabric_model::{prefetch, prefetch_lines};
 use serde::{Deserialize, Serialize};
 
 use crate::arbiter::Sender;
@@ -37,12 +39,17 @@ const EVERY_STEP: Turns = Turns { senders: 1, stride: 1 };
 
 const MAX_PREFETCHED: u32 = 64;
 
+/// It costs less to prefetch all QPs of a lane with so few than to choose among them.
+const FEW_ENTRIES: usize = 6;
+
 /// ACKs that take less of a link than this are not worth a look at its other direction.
 const MIN_ACK_SHARE: f64 = 0.001;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Lane {
     pub link: LinkId,
+    /// The link of the other direction.
+    reverse: LinkId,
     pub class: u8,
     /// The bytes that ACKs took of the link in the last step.
     acks: f32,
@@ -84,9 +91,10 @@ struct Entry {
 }
 
 impl Lane {
-    pub fn new(link: LinkId, class: u8) -> Self {
+    pub fn new(link: LinkId, class: u8, cx: &Context<'_>) -> Self {
         Self {
             link,
+            reverse: cx.board.link(link).reverse,
             class,
             acks: 0.0,
             sent_until: 0,
@@ -203,67 +211,54 @@ impl Lane {
         });
     }
 
+    /// Starts loading what the lane itself needs in this step. It `has_sent` already, or not.
     #[inline]
-    pub fn prefetch_for_sending(&self, stage: usize, qps: &[Qp], cx: &Context<'_>) {
+    pub fn prefetch(&self, has_sent: bool, cx: &Context<'_>) {
         if self.wakes_at >= cx.step.until {
             return;
         }
-        if stage == 1 {
-            prefetch(cx.board.link(self.link));
+        prefetch(cx.board.link(self.link));
+        if has_sent {
+            prefetch(cx.board.link(self.reverse));
         }
-        if self.watching + self.bundles > 0 && stage == 1 {
-            return prefetch(&self.entries[..]);
+        let has_few = self.entries.len() <= FEW_ENTRIES;
+        if !has_few && self.watching + self.bundles > 0 {
+            prefetch(&self.entries[..]);
+        } else if let Some(first) = self.entries.get(if has_few { 0 } else { self.turn as usize }) {
+            prefetch_lines(first, 0..size_of::<[Entry; FEW_ENTRIES]>().div_ceil(64));
         }
-        for entry in self.entries.iter().take(if self.watching > 0 { usize::MAX } else { 0 }) {
-            if entry.wait.watch.is_reached(self.class, cx, |queue| queue.next_head.get()) {
-                let qp = &qps[entry.qp as usize];
-                if stage == 2 { qp.prefetch_for_settling() } else { qp.prefetch_backlog() }
-            }
+    }
+
+    /// Adds the slots of the QPs that this step is likely to visit to the `expected`.
+    #[inline]
+    pub fn expect_visits(&self, expected: &mut Vec<u32>, cx: &Context<'_>) {
+        if self.wakes_at >= cx.step.until {
+            return;
         }
-        let (earlier, later) = self.entries.split_at(self.turn as usize);
-        let in_turn =
-            later.iter().chain(earlier).take((self.looked_at + 1).min(MAX_PREFETCHED) as usize);
-        let steady = if self.has_steady_bundles() && stage > 1 { &self.entries[..] } else { &[] };
-        for entry in in_turn.chain(steady.iter().filter(|it| it.is_bundle)) {
-            match stage {
-                1 => prefetch(entry),
-                _ if entry.wait.sends_at >= cx.step.until => {}
-                2 => qps[entry.qp as usize].prefetch_for_sending(),
-                _ => qps[entry.qp as usize].prefetch_route(cx),
+        let (all, in_turn) = (self.entries.len(), self.looked_at.min(MAX_PREFETCHED) as usize + 1);
+        if all <= FEW_ENTRIES {
+            return expected.extend(self.slots());
+        }
+        let mut index = self.turn as usize;
+        for position in 0..if self.watching + self.bundles > 0 { all } else { all.min(in_turn) } {
+            index = if index < all { index } else { 0 };
+            let Entry { wait, qp, is_bundle, .. } = &self.entries[index];
+            index += 1;
+            let has_turn = (position < in_turn) | (*is_bundle & self.has_steady_bundles());
+            if (has_turn & (wait.sends_at < cx.step.until))
+                || wait.watch.is_reached(self.class, cx, |queue| queue.next_head.get())
+            {
+                expected.push(*qp);
             }
         }
     }
 
+    /// Returns a range that has the indexes of all entries whose bytes may move in this step.
     #[inline]
-    pub fn prefetch_for_settling(&self, stage: usize, qps: &[Qp], cx: &Context<'_>) {
-        if self.wakes_at >= cx.step.until {
-            return;
-        }
-        match stage {
-            1 => prefetch(cx.board.link(self.link)),
-            2 if cx.net.ack_share > MIN_ACK_SHARE => {
-                prefetch(cx.board.link(cx.board.link(self.link).reverse));
-            }
-            _ => {}
-        }
-        for entry in self.candidates().map(|index| &self.entries[index]) {
-            match stage {
-                1 => prefetch(entry),
-                _ if !entry.is_visited => {}
-                2 => qps[entry.qp as usize].prefetch_for_settling(),
-                _ => qps[entry.qp as usize].prefetch_arrival(cx),
-            }
-        }
-    }
-
-    /// Iterates over the indexes of the entries whose bytes may move in this step, from the highest down.
-    #[inline]
-    fn candidates(&self) -> impl Iterator<Item = usize> + use<> {
-        let (all, turn) = (self.entries.len(), self.turn as usize);
-        let count =
-            if self.watching + self.bundles > 0 { all } else { all.min(self.looked_at as usize) };
-        let wrapped = count.saturating_sub(turn);
-        (0..count).map(move |it| if it < wrapped { all - 1 - it } else { turn + wrapped - 1 - it })
+    fn candidates(&self) -> Range<usize> {
+        let (turn, looked_at) = (self.turn as usize, self.looked_at as usize);
+        let is_narrow = (self.watching + self.bundles == 0) & (looked_at <= turn);
+        if is_narrow { turn - looked_at..turn } else { 0..self.entries.len() }
     }
 
     /// Gives a QP a turn soon, after adding it if it is not in the lane.
@@ -374,15 +369,23 @@ impl Lane {
         self.turn = index as u32;
     }
 
-    /// Lets the QPs offer the bytes that they have `sent` to the links, for this step or for a `round`.
+    /// Lets the QPs offer the bytes that they have `sent` to the links, for this step or for a `round`. Their slots
+    /// are added to the `visited`.
     #[inline]
-    pub fn offer(&mut self, round: Option<usize>, sent: f64, qps: &mut [Qp], cx: &mut Context<'_>) {
+    pub fn offer(
+        &mut self,
+        (round, sent): (Option<usize>, f64),
+        qps: &mut [Qp],
+        visited: &mut Vec<u32>,
+        cx: &mut Context<'_>,
+    ) {
         self.planned_until = round.map_or(0, |round| self.rounds.begin(round, sent, cx));
-        for index in self.candidates() {
-            let entry = &mut self.entries[index];
+        let candidates = self.candidates();
+        for entry in &mut self.entries[candidates] {
             entry.is_visited = entry.is_visited
                 || entry.wait.watch.is_reached(self.class, cx, |queue| queue.next_head.get());
             if entry.is_visited {
+                visited.push(entry.qp);
                 qps[entry.qp as usize].offer(round, self.members, cx);
             }
         }
@@ -402,7 +405,7 @@ impl Lane {
         if self.wakes_at >= cx.step.until {
             return self.wakes_at;
         }
-        for index in self.candidates() {
+        for index in self.candidates().rev() {
             let entry = &mut self.entries[index];
             if !std::mem::take(&mut entry.is_visited)
                 && !entry.wait.watch.is_reached(self.class, cx, |queue| queue.head.get())

@@ -61,6 +61,7 @@ mod signals;
 mod snapshot;
 mod spread;
 mod stepper;
+mod sweep;
 mod tally;
 mod timetable;
 mod totals;

@@ -7,12 +7,12 @@ use fabric_model::ids::NodeId;
 use fabric_model::packet::HostEvent;
 use fabric_model::prefetch;
 
-use crate::arbiter::Sender;
 use crate::clock::{NEVER, Picos, SLOT, Step, picos};
 use crate::context::{Context, Delivery};
 use crate::domain::{Domain, Place};
 use crate::queue::BusyLink;
 use crate::shared::{Count, Flag};
+use crate::sweep::Sweep;
 
 /// A job's hosts are neighbours and should be on all threads, so each thread has several shards.
 const MIN_SHARDS_PER_THREAD: usize = 8;
@@ -107,11 +107,9 @@ pub(crate) struct Shard<'a> {
     /// When each domain next has something to do, and those that have in this step.
     next_events: Vec<Picos>,
     due: Vec<usize>,
-    /// The domain and the index of each host whose NIC takes part in this step.
-    nics: Vec<(usize, usize)>,
+    nics: Sweep,
     /// Whether the run has too many hosts for the cache.
     is_large: bool,
-    senders: Vec<Sender>,
     outgoing: Vec<HostEvent>,
 }
 
@@ -129,9 +127,8 @@ impl<'a> Shard<'a> {
             links: Vec::new(),
             next_events,
             due: Vec::new(),
-            nics: Vec::new(),
+            nics: Sweep::new(is_large),
             is_large,
-            senders: Vec::new(),
             outgoing: Vec::new(),
         }
     }
@@ -154,8 +151,6 @@ impl<'a> Shard<'a> {
         self.due.clear();
         self.due.extend((0..self.domains.len()).filter(|&it| self.next_events[it] < cx.step.until));
         self.nics.clear();
-        // A NIC sends soon after its workload has run, while it is still in the cache.
-        let mut sent = 0_usize;
         for (position, &index) in self.due.iter().enumerate() {
             if self.is_large {
                 look_ahead(&self.due[position..], 1, |&later, stage| {
@@ -165,21 +160,7 @@ impl<'a> Shard<'a> {
             let domain = &mut self.domains[index];
             events += domain.run_workloads(&self.team.places, &mut self.outgoing, cx);
             domain.post(cx);
-            self.nics.extend(domain.senders(cx.step.until).map(|host| (index, host)));
-            let is_last = position + 1 == self.due.len();
-            while sent < self.nics.len() + if is_last { STAGES * 2 } else { 0 } {
-                // Each NIC passes through the stages of prefetching, and then sends.
-                let behind = |stage: usize| self.nics.get(sent.wrapping_sub(stage * 2));
-                for stage in 0..if self.is_large { STAGES } else { 0 } {
-                    if let Some(&(domain, host)) = behind(stage) {
-                        self.domains[domain].hosts[host].nic.prefetch_for_sending(stage, cx);
-                    }
-                }
-                if let Some(&(domain, host)) = behind(STAGES) {
-                    self.domains[domain].send(host, &mut self.senders, cx);
-                }
-                sent += 1;
-            }
+            self.nics.send((index, position + 1 == self.due.len()), self.domains, cx);
         }
         cx.offers.make(cx.board, &cx.step, &mut cx.listed);
         self.links.extend(cx.listed.iter().map(|&link| BusyLink::new(link, cx)));
@@ -199,16 +180,7 @@ impl<'a> Shard<'a> {
     }
 
     pub fn settle(&mut self) {
-        // The NICs that sent last are the likeliest to be in the cache.
-        self.nics.reverse();
-        for (position, &(domain, host)) in self.nics.iter().enumerate() {
-            if self.is_large {
-                look_ahead(&self.nics[position..], 2, |&(domain, host), stage| {
-                    self.domains[domain].hosts[host].nic.prefetch_for_settling(stage, &self.cx)
-                });
-            }
-            self.domains[domain].settle(host, &mut self.cx);
-        }
+        self.nics.settle(self.domains, &mut self.cx);
         self.cx.changes.make();
         self.deliver_pieces();
         for &index in &self.due {

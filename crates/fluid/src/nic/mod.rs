@@ -56,6 +56,15 @@ pub(crate) struct Nic {
     spread_indexes: FxHashMap<(u64, u8, Option<u8>), u32>,
 }
 
+/// What the NICs of one shard note while they send.
+#[derive(Default)]
+pub(crate) struct Visits {
+    /// The senders of the current link.
+    senders: Vec<Sender>,
+    /// The slots of the QPs that the step has visited, NIC after NIC.
+    pub slots: Vec<u32>,
+}
+
 /// QPs that carry messages in turn.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 struct Pool {
@@ -118,29 +127,23 @@ impl Nic {
         self.free_slots.push(slot);
     }
 
-    /// Starts loading what [`Self::send`] will need. Each `stage` reads what the one before it has loaded.
+    /// Starts loading the NIC's own fields that a step needs.
     #[inline]
-    pub fn prefetch_for_sending(&self, stage: usize, cx: &Context<'_>) {
-        if stage == 0 {
-            prefetch(&self.qps);
-            return prefetch(&self.lanes);
-        }
-        for lane in &self.lanes {
-            lane.prefetch_for_sending(stage, &self.qps, cx);
-        }
+    pub fn prefetch(&self) {
+        prefetch(&self.qps);
+        prefetch(&self.lanes);
     }
 
-    /// Starts loading what [`Self::settle`] will need, in the same way.
+    /// Starts loading what its lanes point to. The NIC `has_sent` in this step, or not.
     #[inline]
-    pub fn prefetch_for_settling(&self, stage: usize, cx: &Context<'_>) {
-        if stage == 0 {
-            prefetch(&self.completions);
-            prefetch(&self.qps);
-            return prefetch(&self.lanes);
-        }
-        for lane in &self.lanes {
-            lane.prefetch_for_settling(stage, &self.qps, cx);
-        }
+    pub fn prefetch_lanes(&self, has_sent: bool, cx: &Context<'_>) {
+        self.lanes.iter().for_each(|lane| lane.prefetch(has_sent, cx));
+    }
+
+    /// Adds the slots of the QPs that this step is likely to visit to the `expected`.
+    #[inline]
+    pub fn expect_visits(&self, expected: &mut Vec<u32>, cx: &Context<'_>) {
+        self.lanes.iter().for_each(|lane| lane.expect_visits(expected, cx));
     }
 
     #[inline]
@@ -229,7 +232,7 @@ impl Nic {
         let index =
             self.lanes.iter().take_while(|it| (it.link, it.class) < (qp.link, qp.class)).count();
         if self.lanes.get(index).is_none_or(|it| (it.link, it.class) != (qp.link, qp.class)) {
-            self.lanes.insert(index, Lane::new(qp.link, qp.class));
+            self.lanes.insert(index, Lane::new(qp.link, qp.class, cx));
         }
         self.lanes[index].wake(qp, cx);
         self.wakes_at = self.wakes_at.min(self.lanes[index].wakes_at);
@@ -294,8 +297,9 @@ impl Nic {
         }
     }
 
-    /// Sends for one step. The workload is next called at `next_event`, and `senders` is scratch space.
-    pub fn send(&mut self, next_event: Picos, senders: &mut Vec<Sender>, cx: &mut Context<'_>) {
+    /// Sends for one step. The workload is next called at `next_event`.
+    pub fn send(&mut self, next_event: Picos, visits: &mut Visits, cx: &mut Context<'_>) {
+        let Visits { senders, slots } = visits;
         // A new message would wait for the end of a round. That matters only if its own time is measured.
         let next_post = if self.has_timed_messages { next_event } else { NEVER };
         for lanes in self.lanes.chunk_by_mut(|a, b| a.link == b.link) {
@@ -324,7 +328,7 @@ impl Nic {
             }
             let sent = arbiter::run(senders, (capacity, span), &mut self.qps, cx);
             for lane in lanes.iter_mut().filter(|it| !it.is_empty()) {
-                lane.offer(round, sent, &mut self.qps, cx);
+                lane.offer((round, sent), &mut self.qps, slots, cx);
             }
         }
     }

@@ -2,8 +2,15 @@
 
 use fabric_model::prefetch;
 
-use super::Qp;
+use super::{Posted, Qp};
 use crate::context::Context;
+
+#[inline(always)]
+fn prefetch_if_any(message: Option<&Posted>) {
+    if let Some(message) = message {
+        prefetch(message);
+    }
+}
 
 impl Qp {
     #[inline]
@@ -26,7 +33,7 @@ impl Qp {
 
     /// Starts loading the fields that every visit needs.
     #[inline]
-    pub fn prefetch_for_settling(&self) {
+    pub fn prefetch(&self) {
         prefetch(&self.end);
         prefetch(&self.sent_in_step);
         prefetch(&self.route.data);
@@ -35,23 +42,11 @@ impl Qp {
         self.control.prefetch();
     }
 
-    #[inline]
-    pub fn prefetch_for_sending(&self) {
-        self.prefetch_for_settling();
-        self.control.prefetch_state();
-    }
-
-    #[inline]
-    pub fn prefetch_backlog(&self) {
-        self.transit.prefetch();
-    }
-
     /// Starts loading what the QP's fields point to, before it sends.
     #[inline]
     pub fn prefetch_route(&self, cx: &Context<'_>) {
-        for message in self.messages.iter().skip(self.sending as usize).take(2) {
-            prefetch(message);
-        }
+        prefetch_if_any(self.messages.get(self.sending as usize));
+        self.control.prefetch_state();
         self.transit.prefetch();
         if cx.net.fabric.needs.telemetry {
             self.route.data.iter().for_each(|&link| prefetch(&cx.board.link(link).capacity));
@@ -77,17 +72,9 @@ impl Qp {
     /// Starts loading what the QP's fields point to, before its bytes arrive.
     #[inline]
     pub fn prefetch_arrival(&self, cx: &Context<'_>) {
-        for message in self
-            .messages
-            .iter()
-            .take(self.sending as usize + 1)
-            .skip(self.arriving as usize)
-            .take(3)
-        {
-            prefetch(message);
-        }
         self.transit.prefetch();
         if self.arriving < self.sending {
+            prefetch_if_any(self.messages.get(self.arriving as usize));
             prefetch(&self.last_ack);
             prefetch(&self.ring);
         }
