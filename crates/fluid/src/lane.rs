@@ -341,7 +341,7 @@ impl Lane {
             let qp = &mut qps[entry.qp as usize];
             let allowance = qp.prepare((turns, span), completions, cx)?;
             let allowance = Allowance { bytes: allowance.bytes.min(most), ..allowance };
-            wanted -= senders.push_mut(Sender::new(qp, allowance, turns, cx)).sure_bytes(span);
+            wanted -= senders.push_mut(Sender::new(qp, allowance, turns, cx)).sure_bytes(&span);
             Some(wanted)
         };
         let is_due = |entry: &Entry| entry.wait.sends_at < span.until;

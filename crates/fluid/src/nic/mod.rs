@@ -326,7 +326,7 @@ impl Nic {
                     cx,
                 );
             }
-            let sent = arbiter::run(senders, (capacity, span), &mut self.qps, cx);
+            let sent = arbiter::run(senders, (capacity, &span), &mut self.qps, cx);
             for lane in lanes.iter_mut().filter(|it| !it.is_empty()) {
                 lane.offer((round, sent), &mut self.qps, slots, cx);
             }
