@@ -76,7 +76,8 @@ impl Host {
                 }
                 for completion in completions.before(until) {
                     let qp = &self.nic.qps[completion.qp as usize];
-                    prefetch(&qp.sent);
+                    prefetch(&qp.arriving);
+                    prefetch(&qp.messages);
                     prefetch(&qp.posted);
                     prefetch(&qp.tally);
                     self.runner.prefetch_channel(completion.channel);

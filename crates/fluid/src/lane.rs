@@ -9,7 +9,7 @@ use std::ops::Range;
 use fabric_model::{prefetch, prefetch_lines};
 use serde::{Deserialize, Serialize};
 
-use crate::arbiter::Sender;
+use crate::arbiter::{Sender, least};
 use crate::board::LinkId;
 use crate::clock::{NEVER, Picos, Step};
 use crate::completions::Completions;
@@ -339,8 +339,8 @@ impl Lane {
         let mut invite = |entry: &mut Entry, turns| {
             entry.is_visited = true;
             let qp = &mut qps[entry.qp as usize];
-            let allowance = qp.prepare((turns, span), completions, cx)?;
-            let allowance = Allowance { bytes: allowance.bytes.min(most), ..allowance };
+            let allowance = qp.prepare((turns, &span), completions, cx)?;
+            let allowance = Allowance { bytes: least(allowance.bytes, most), ..allowance };
             wanted -= senders.push_mut(Sender::new(qp, allowance, turns, cx)).sure_bytes(&span);
             Some(wanted)
         };

@@ -3,7 +3,7 @@
 use super::control::Acks;
 use super::telemetry::HopLoad;
 use super::transit::{Passage, Watch};
-use super::{Posted, Qp, Wait};
+use super::{Qp, Wait};
 use crate::board::TAG_BUCKETS;
 use crate::clock::{NEVER, Picos};
 use crate::completions::{Completion, Completions};
@@ -23,7 +23,7 @@ impl Qp {
             };
         };
         if let (Some(credit), Some(config)) = (&mut self.credit, &cx.net.fabric.needs.granting) {
-            let asked_at = self.messages.get(self.sending as usize).map_or(0, Posted::sends_from);
+            let asked_at = if self.next.sends_from == NEVER { 0 } else { self.next.sends_from };
             credit.grant(
                 last_link,
                 asked_at.max(cx.step.from) + self.route.fixed + self.route.back,

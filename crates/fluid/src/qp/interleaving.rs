@@ -28,6 +28,7 @@ impl Qp {
         let count = waiting.rev().take_while(yields).count();
         if count > 0 {
             self.interleave_from(newest - count, cx);
+            self.renew_next();
         }
     }
 

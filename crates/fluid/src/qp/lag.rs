@@ -26,6 +26,7 @@ impl Qp {
 
     pub fn lag_newest(&mut self, lag: u32) {
         self.messages.back_mut().expect("a message has been posted").lag = lag;
+        self.renew_next();
     }
 
     /// Cuts the lags of the messages that still wait for theirs to this `most`, or to as much as has passed.
@@ -35,5 +36,6 @@ impl Qp {
             let passed = cx.step.from.saturating_sub(message.posted_at) as u32;
             message.lag = message.lag.min(most.max(passed));
         }
+        self.renew_next();
     }
 }

@@ -10,6 +10,7 @@ mod control;
 mod credit;
 mod interleaving;
 pub(crate) mod lag;
+mod next;
 mod pacer;
 mod prefetching;
 mod probe;
@@ -41,6 +42,7 @@ use crate::routing::{Address, Route};
 use crate::tally::Tally;
 use control::Control;
 use credit::Credit;
+use next::Next;
 use pacer::Pacer;
 pub(crate) use pacer::{Allowance, Turns};
 use probe::Probe;
@@ -54,22 +56,21 @@ use transit::{Transit, Watch};
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(C, align(64))]
 pub(crate) struct Qp {
-    /// The messages that have not ended, oldest first.
-    pub messages: VecDeque<Posted>,
     /// The offsets up to which bytes have been posted, sent, and accepted by the receiver.
     end: u64,
     pub sent: u64,
     pub arrived: u64,
-    /// The indexes in `messages` of the first that has not been sent whole, and that has not arrived whole.
-    sending: u32,
-    pub arriving: u32,
-
     /// The bytes that were sent in this step, and when the first and the last of them left.
     sent_in_step: u64,
     sent_from: Picos,
     pub sent_until: Picos,
+    next: Next,
+    pacer: Pacer,
     recovery: Option<Box<Recovery>>,
     credit: Option<Box<Credit>>,
+    /// The indexes in `messages` of the first that has not been sent whole, and that has not arrived whole.
+    sending: u32,
+    pub arriving: u32,
     /// The time that the last bytes and their ACKs spent in queues.
     queueing: f32,
     /// The probability that the links of the route corrupt a full packet.
@@ -78,6 +79,8 @@ pub(crate) struct Qp {
     pub slot: u32,
     /// The link of the port on which the QP sends.
     pub link: LinkId,
+    /// The bytes that have arrived through marking queues, and do not yet make a packet.
+    part_of_packet: u32,
     pub class: u8,
     /// The class of the ACKs, if they share one with any data.
     ack_class: Option<u8>,
@@ -90,20 +93,16 @@ pub(crate) struct Qp {
     pub meets_congestion: bool,
     /// The steps between the QP's turns, when it last had one.
     stride: u8,
-
-    pub route: Route,
-    pacer: Pacer,
-
-    transit: Transit,
     reads_acks: bool,
     /// The most messages that have waited to be sent together, since the QP last had none.
     most_waiting: u8,
-    /// The bytes that have arrived through marking queues, and do not yet make a packet.
-    part_of_packet: u32,
+    pub route: Route,
+    transit: Transit,
     random: Random,
-
     pub control: Control,
 
+    /// The messages that have not ended, oldest first.
+    pub messages: VecDeque<Posted>,
     /// How many messages have ever been posted.
     pub posted: u64,
     /// When the last message arrived, and when the last ACK of a message does.
@@ -202,6 +201,7 @@ impl Qp {
             sent: 0,
             arrived: 0,
             sending: 0,
+            next: Next::NONE,
             arriving: 0,
             sent_in_step: 0,
             sent_from: 0,
@@ -297,6 +297,10 @@ impl Qp {
             Some(last) if last.yields_to(ready) => self.most_waiting,
             _ => self.most_waiting.max(others + 1),
         };
+        // Most QPs have one message at a time, and a list would begin with room for four.
+        if self.messages.len() == self.messages.capacity() {
+            self.messages.reserve_exact(self.messages.len() / 2 + 1);
+        }
         self.messages.push_back(Posted {
             end: self.end,
             posted_at: now,
@@ -307,6 +311,9 @@ impl Qp {
             last_byte_at: now,
             ready: ready.clone(),
         });
+        if others == 0 || self.next.window < f64::INFINITY {
+            self.renew_next();
+        }
     }
 
     /// Returns the scheme's state, its limits and the bytes that it knows to be acknowledged, with the feedback that has
@@ -347,6 +354,7 @@ impl Qp {
             (self.sent, self.arrived) = (oldest.end, oldest.end);
             self.arriving += 1;
             self.sending = self.arriving;
+            self.renew_next();
         }
     }
 }

@@ -3,6 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::arbiter::least;
 use crate::clock::{Picos, Step};
 use crate::context::Context;
 
@@ -28,7 +29,7 @@ pub(crate) struct Allowance {
 pub(super) struct Pacer {
     /// The pacer counts from this time, at which it let so many `bytes` go.
     from: Picos,
-    bytes: u64,
+    pub bytes: u64,
     /// When those have had their time, at the rate at which they were sent.
     paced_until: Picos,
     /// The pacer or the window holds the QP until this time, unless its limits change.
@@ -42,7 +43,7 @@ impl Pacer {
         &mut self,
         rate: f64,
         line_rate: f64,
-        (turns, step): (Turns, Step),
+        (turns, step): (Turns, &Step),
         cx: &Context<'_>,
     ) -> Option<Allowance> {
         let packet = cx.net.packet as i64 as f64;
@@ -52,7 +53,7 @@ impl Pacer {
             return None;
         }
         let stride = u64::from(turns.stride);
-        let in_turn = (rate * stride as i64 as f64).min(line_rate / f64::from(turns.senders));
+        let in_turn = least(rate * f64::from(turns.stride), line_rate / f64::from(turns.senders));
         if rate >= in_turn && rate * step.length >= packet {
             (self.from, self.bytes) = (step.from, 0);
             return Some(Allowance { rate, bytes: f64::INFINITY, from: step.from });

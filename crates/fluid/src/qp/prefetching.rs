@@ -1,6 +1,8 @@
 //! Starts loading the parts of a QP that a visit will need. This affects only speed.
 
-use fabric_model::prefetch;
+use std::mem::offset_of;
+
+use fabric_model::{prefetch, prefetch_lines};
 
 use super::{Posted, Qp};
 use crate::context::Context;
@@ -15,11 +17,11 @@ fn prefetch_if_any(message: Option<&Posted>) {
 impl Qp {
     #[inline]
     pub fn prefetch_for_posting(&self) {
-        prefetch(&self.end);
-        prefetch(&self.sent_in_step);
-        prefetch(&self.route.data);
+        prefetch_lines(self, 0..offset_of!(Self, route).div_ceil(64));
         prefetch(&self.transit.held);
-        prefetch(&self.posted);
+        prefetch(&self.control.members);
+        prefetch(&self.messages);
+        prefetch(&self.epoch);
     }
 
     /// Starts loading the last message, and the place that the next will most likely have.
@@ -34,18 +36,18 @@ impl Qp {
     /// Starts loading the fields that every visit needs.
     #[inline]
     pub fn prefetch(&self) {
-        prefetch(&self.end);
-        prefetch(&self.sent_in_step);
-        prefetch(&self.route.data);
-        prefetch(&self.route.fixed);
-        prefetch(&self.transit.held);
+        prefetch_lines(self, 0..offset_of!(Self, control).div_ceil(64));
         self.control.prefetch();
+        prefetch(&self.messages);
     }
 
     /// Starts loading what the QP's fields point to, before it sends.
     #[inline]
     pub fn prefetch_route(&self, cx: &Context<'_>) {
-        prefetch_if_any(self.messages.get(self.sending as usize));
+        if self.next.end.wrapping_sub(self.sent) <= 2 * self.pacer.bytes {
+            prefetch_if_any(self.messages.get(self.sending as usize));
+            prefetch_if_any(self.messages.get(self.sending as usize + 1));
+        }
         self.control.prefetch_state();
         self.transit.prefetch();
         if cx.net.fabric.needs.telemetry {

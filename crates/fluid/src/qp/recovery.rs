@@ -214,6 +214,7 @@ impl Qp {
     pub(super) fn rewind(&mut self, bytes: u64) {
         self.sent -= bytes;
         self.sending = self.messages.partition_point(|it| it.end <= self.sent) as u32;
+        self.renew_next();
     }
 
     fn record_loss(&mut self, loss: Loss, cx: &mut Context<'_>) {

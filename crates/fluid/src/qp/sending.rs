@@ -6,6 +6,7 @@ use fabric_model::record::Event;
 use super::control::BYTES_PER_PICO;
 use super::telemetry::Sending;
 use super::{Allowance, Posted, Qp, Turns};
+use crate::arbiter::least;
 use crate::clock::{NEVER, Picos, Step};
 use crate::completions::Completions;
 use crate::context::Context;
@@ -55,12 +56,6 @@ impl Qp {
         self.transit.pauses_nic(&self.route.data, self.class, cx)
     }
 
-    /// Returns when the message that is next to be sent may be, and how much of it is left.
-    #[inline]
-    pub fn next_to_send(&self) -> Option<(Picos, u64)> {
-        self.messages.get(self.sending as usize).map(|it| (it.sends_from(), it.end - self.sent))
-    }
-
     /// Notes that the rest of the message that was being sent has left `at` that time.
     #[inline]
     pub fn send_rest(&mut self, at: Picos) {
@@ -68,17 +63,18 @@ impl Qp {
         message.last_byte_at = at - u64::from(message.lateness);
         self.sent_in_step += message.end - std::mem::replace(&mut self.sent, message.end);
         self.sending += 1;
+        self.renew_next();
     }
 
     /// Takes in the feedback that is due, and returns what the QP may send in a `span`, if anything.
     #[inline]
     pub fn prepare(
         &mut self,
-        (turns, span): (Turns, Step),
+        (turns, span): (Turns, &Step),
         completions: &mut Completions,
         cx: &Context<'_>,
     ) -> Option<Allowance> {
-        let (net, step) = (cx.net, cx.step);
+        let (net, step) = (cx.net, &cx.step);
         self.pacer.held_until = 0;
         self.stride = turns.stride;
         if self.route.data.is_empty() {
@@ -87,7 +83,7 @@ impl Qp {
             }
             return None;
         }
-        self.control.catch_up(step, &mut self.random, net);
+        self.control.catch_up(*step, &mut self.random, net);
 
         if self.recovery.is_some() {
             let resends_at = self.recover(completions, cx);
@@ -100,8 +96,7 @@ impl Qp {
             self.pacer.held_until = self.sent_until;
             return None;
         }
-        let message = self.messages.get(self.sending as usize)?;
-        if message.sends_from() >= span.until {
+        if self.next.sends_from >= span.until {
             return None;
         }
         let round_trip =
@@ -124,10 +119,8 @@ impl Qp {
             return None;
         }
         let mut rate = self.control.rate();
-        if let Some(window) = message.ready.window() {
-            // The units of several ranks share a relay's QP. Their slices would take turns, so their windows add up.
-            let own = window.as_f64() * f64::from(self.most_waiting);
-            rate = rate.min((own + f64::from(message.window_of_others)) / round_trip());
+        if self.next.window < f64::INFINITY {
+            rate = least(rate, self.next.window / round_trip());
         }
         let line_rate = self.control.path.line_rate.as_bps() * BYTES_PER_PICO;
         let mut allowance = self.pacer.allow(rate, line_rate, (turns, span), cx)?;
@@ -135,10 +128,10 @@ impl Qp {
             && (self.control.in_flight > 0 || (self.end - self.sent) as i64 as f64 > bytes)
         {
             // The window opens as ACKs arrive, which they do throughout the step.
-            allowance.rate = allowance.rate.min(bytes / span.length);
+            allowance.rate = least(allowance.rate, bytes / span.length);
         }
         Some(Allowance {
-            bytes: allowance.bytes.min(bytes),
+            bytes: least(allowance.bytes, bytes),
             from: allowance.from.max(self.sent_until),
             ..allowance
         })
