@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use fabric_measure::{ListedIncast, Loads, delivered_ns, for_each_incast_by_class};
+use fabric_measure::{ListedIncast, Loads, SmallMessages, delivered_ns, for_each_incast_by_class};
 use fabric_model::units::Bytes;
 use fabric_records::{DropCause, Error, LoadKind, MessageRow, Records, Tier};
 use itertools::Itertools;
@@ -84,7 +84,7 @@ fn find(run_index: &RunIndex, loads: &Loads) -> Result<(Vec<Incast>, Backoffs), 
     let containing = |message: &MessageRow, start_ns: u64| {
         listed.get(&(message.dst, priority_of(message)?))?.iter().find_map(|in_order| {
             let next = in_order.get(in_order.partition_point(|it| *it.starts_ns.end() < start_ns));
-            next.filter(|it| it.starts_ns.contains(&start_ns) && message.bytes >= it.min_bytes)
+            next.filter(|it| it.has(start_ns, message.bytes))
         })
     };
     let has_reads = run_index.summary.loads.iter().any(|load| load.kind == LoadKind::Reads);
@@ -141,7 +141,7 @@ fn find(run_index: &RunIndex, loads: &Loads) -> Result<(Vec<Incast>, Backoffs), 
     Ok((incasts, joined.sort()))
 }
 
-/// By receiver and priority, the incasts whose messages start together, and then the staggered ones.
+/// By receiver and priority, the incasts of small messages and then the others, each in order of time.
 type Listed = FxHashMap<(u32, u32), [Vec<ListedIncast>; 2]>;
 
 fn listed_incasts(
@@ -149,11 +149,16 @@ fn listed_incasts(
     priority_of: impl Fn(&MessageRow) -> Option<u32> + Sync,
 ) -> Result<Listed, Error> {
     let mut listed = Listed::default();
-    for_each_incast_by_class(run_index.records, priority_of, |priority, found| {
-        let is_staggered = found.min_bytes > 0;
-        listed.entry((found.receiver, priority)).or_default()[usize::from(is_staggered)]
-            .push(found);
-    })?;
+    for_each_incast_by_class(
+        run_index.records,
+        priority_of,
+        SmallMessages::ByInstant,
+        |priority, found| {
+            let is_large = found.min_bytes.is_some();
+            listed.entry((found.receiver, priority)).or_default()[usize::from(is_large)]
+                .push(found);
+        },
+    )?;
     Ok(listed)
 }
 

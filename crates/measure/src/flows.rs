@@ -7,7 +7,7 @@ use std::sync::Arc;
 use fabric_records::{Error, LoadKind, LongTable, MessageRow, Records, Summary};
 
 use super::by_load::{FAIRNESS_METRICS, backgrounds_that_share_tags, offer_fairness};
-use super::incast::{for_each_incast_by_class, for_each_listed_incast};
+use super::incast::{SmallMessages, for_each_incast_by_class, for_each_listed_incast};
 use super::worst::WorstLoads;
 use super::{Backgrounds, HostGroups, JainSums, Loads, Throughput, Traffic, throughput};
 use crate::part::{Part, source_of};
@@ -82,7 +82,7 @@ pub fn offer_fairnesses(
         number.ok().map(|it| it as u32)
     };
     let mut by_tag = BTreeMap::<_, Vec<JainSums>>::new();
-    for_each_incast_by_class(records, number_of_tag, |number, incast| {
+    for_each_incast_by_class(records, number_of_tag, SmallMessages::ByWindow, |number, incast| {
         let tag = tags[number as usize];
         let group = host_groups.group_of(Some(tag), incast.receiver);
         by_tag.entry((tag, group)).or_default().push(incast.shares);

@@ -7,11 +7,12 @@ use std::ops::RangeInclusive;
 
 use fabric_records::{Error, MessageRow, Records};
 use itertools::Itertools;
-use rustc_hash::{FxBuildHasher, FxHashSet};
+use rustc_hash::FxBuildHasher;
 
 use super::{delivered_ns, elapsed_ns};
 use crate::Samples;
 use crate::units::Fairness;
+use staggered::{Burst, Start};
 
 /// The fewest different senders that make an incast out of messages that no read ties together.
 pub const MIN_INCAST_SOURCES: usize = 8;
@@ -65,14 +66,25 @@ pub const NO_SHARE: u64 = u64::MAX;
 /// less well.
 const MAX_COUNTERS: usize = 1 << 22;
 
+/// What makes one incast of small messages, of which enough start at each of several instants.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum SmallMessages {
+    /// The instants that are close together, since their messages share the receiver's link.
+    ByWindow,
+    /// Each instant, so that each can be asked whether it has filled a queue.
+    ByInstant,
+}
+
 /// An incast that the load does not declare: messages that start together, for one host.
 pub struct ListedIncast {
     /// That host.
     pub receiver: u32,
     /// From its first message's start to that of its last.
     pub starts_ns: RangeInclusive<u64>,
-    /// The size from which a message that starts in that time belongs to it. It is 0 if all start at one instant.
-    pub min_bytes: u64,
+    /// The size from which a message that starts in that time belongs to it, unless it is an incast of small messages.
+    pub min_bytes: Option<u64>,
+    /// The instants at which enough senders start together for messages of any size to belong to it, in order.
+    instants_ns: Vec<u64>,
     /// How many different hosts send.
     pub senders: u64,
     /// The throughputs of its messages.
@@ -82,23 +94,28 @@ pub struct ListedIncast {
 }
 
 impl ListedIncast {
-    /// Takes the sender and the bits of the [`share`] of each message, in order of sender.
-    fn of(
-        receiver: u32,
-        starts_ns: RangeInclusive<u64>,
-        min_bytes: u64,
-        messages: impl Iterator<Item = (u64, u64)>,
-    ) -> Self {
+    fn of(receiver: u32, min_bytes: Option<u64>, burst: Burst) -> Self {
+        let Burst { mut starts, instants_ns } = burst;
+        let starts_ns = starts[0].at_ns..=starts[starts.len() - 1].at_ns;
+        starts.sort_by_key(|it| it.src);
         let (mut shares, mut shares_of_senders) = (JainSums::default(), JainSums::default());
         let mut senders = 0;
-        for (_, own) in &messages.chunk_by(|&(src, _)| src) {
+        for own in starts.chunk_by(|one, other| one.src == other.src) {
             senders += 1;
-            let own = own.map(|it| it.1).filter(|&bits| bits != NO_SHARE).map(f64::from_bits);
+            let own =
+                own.iter().map(|it| it.share).filter(|&bits| bits != NO_SHARE).map(f64::from_bits);
             if let Some(fastest) = own.inspect(|&it| shares.add(it)).reduce(f64::max) {
                 shares_of_senders.add(fastest);
             }
         }
-        Self { receiver, starts_ns, min_bytes, senders, shares, shares_of_senders }
+        Self { receiver, starts_ns, min_bytes, instants_ns, senders, shares, shares_of_senders }
+    }
+
+    /// Whether a message of its class and receiver belongs to it, if that starts then and has so many `bytes`.
+    pub fn has(&self, start_ns: u64, bytes: u64) -> bool {
+        self.starts_ns.contains(&start_ns)
+            && (self.min_bytes.is_some_and(|it| bytes >= it)
+                || self.instants_ns.binary_search(&start_ns).is_ok())
     }
 }
 
@@ -118,14 +135,20 @@ pub(crate) fn for_each_listed_incast(
     is_standalone: impl Fn(&MessageRow) -> bool,
     mut visit: impl FnMut(ListedIncast),
 ) -> Result<(), Error> {
-    for_each_incast_by_class(records, |it| is_standalone(it).then_some(0), |_, it| visit(it))
+    for_each_incast_by_class(
+        records,
+        |it| is_standalone(it).then_some(0),
+        SmallMessages::ByWindow,
+        |_, it| visit(it),
+    )
 }
 
-/// Finds the incasts among the messages of each class that use the network, and gives each with its class. Those whose
-/// messages start at one instant come first, and the others are sought among the large messages that remain.
+/// Finds the incasts among the messages of each class that use the network, and gives each with its class. Those of one
+/// class, receiver and size come in order of time, and do not overlap.
 pub fn for_each_incast_by_class(
     records: &Records,
     class_of: impl Fn(&MessageRow) -> Option<u32>,
+    small: SmallMessages,
     mut visit: impl FnMut(u32, ListedIncast),
 ) -> Result<(), Error> {
     let (messages, min_bytes) =
@@ -143,53 +166,35 @@ pub fn for_each_incast_by_class(
             counts[counter] = counts[counter].saturating_add(1);
         }
     })?;
-    let (mut together, mut large, mut place) = (messages.sorter(), messages.sorter(), 0);
+    let (mut candidates, mut place) = (messages.sorter(), 0);
     messages.for_each(|message @ &MessageRow { src, dst, bytes, .. }| {
         let Some((counter, (class_and_dst, start_ns))) = counter_of(message) else { return };
-        place += 1;
-        let row = [
-            class_and_dst,
-            start_ns,
-            src.into(),
-            place,
-            share(message).map_or(NO_SHARE, f64::to_bits),
-        ];
-        if usize::from(counts[counter]) >= MIN_INCAST_SOURCES {
-            together.push(row);
-        }
-        if min_bytes.get(&dst).is_some_and(|&least| bytes >= least) {
-            large.push(row);
+        let is_large = min_bytes.get(&dst).is_some_and(|&least| bytes >= least);
+        if is_large || usize::from(counts[counter]) >= MIN_INCAST_SOURCES {
+            place += 1;
+            let bits = share(message).map_or(NO_SHARE, f64::to_bits);
+            candidates.push([
+                class_and_dst,
+                start_ns,
+                src.into(),
+                place << 1 | u64::from(is_large),
+                bits,
+            ]);
         }
     })?;
 
-    let class = |class_and_dst: u64| (class_and_dst >> u32::BITS) as u32;
-    let (together, mut instants) = (together.sort(), FxHashSet::default());
-    for (instant @ (both, start_ns), group) in
-        &together.iter().chunk_by(|&[it, start_ns, ..]| (it, start_ns))
-    {
-        let group = group.map(|[_, _, src, _, bits]| (src, bits));
-        let incast = ListedIncast::of(both as u32, start_ns..=start_ns, 0, group);
-        if incast.senders >= MIN_INCAST_SOURCES as u64 {
-            instants.insert(instant);
-            visit(class(both), incast);
-        }
-    }
-    let large = large.sort();
-    let others = large.iter().filter(|&[both, start_ns, ..]| !instants.contains(&(both, start_ns)));
-    for (both, rows) in &others.chunk_by(|&[it, ..]| it) {
-        let rows = Vec::from_iter(rows.map(|[_, start_ns, src, _, bits]| (start_ns, src, bits)));
-        for starts in staggered::bursts(rows.iter().map(|it| (it.0, it.1))) {
-            let later = &rows[rows.partition_point(|it| it.0 < *starts.start())..];
-            let own = later
-                .iter()
-                .take_while(|it| starts.contains(&it.0))
-                .map(|it| (it.1, it.2))
-                .sorted();
-            visit(
-                class(both),
-                ListedIncast::of(both as u32, starts, min_bytes[&(both as u32)], own),
-            );
-        }
+    for (both, rows) in &candidates.sort().iter().chunk_by(|&[it, ..]| it) {
+        let (class, receiver) = ((both >> u32::BITS) as u32, both as u32);
+        let least = min_bytes.get(&receiver).copied().unwrap_or(u64::MAX);
+        let starts = rows.map(|[_, at_ns, src, place, share]| Start {
+            at_ns,
+            src,
+            share,
+            is_large: place & 1 == 1,
+        });
+        staggered::for_each_burst(starts, small, |burst, is_small| {
+            visit(class, ListedIncast::of(receiver, (!is_small).then_some(least), burst));
+        });
     }
     Ok(())
 }

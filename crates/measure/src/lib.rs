@@ -66,8 +66,8 @@ pub use description::Description;
 pub use fabric_scenario::{Better, Metric, MetricKey, Requirement, Unit};
 pub use host_groups::HostGroups;
 pub use incast::{
-    JainSums, ListedIncast, MIN_INCAST_SOURCES, NO_SHARE, for_each_incast_by_class, share,
-    throughput,
+    JainSums, ListedIncast, MIN_INCAST_SOURCES, NO_SHARE, SmallMessages, for_each_incast_by_class,
+    share, throughput,
 };
 pub use jobs::{BINS, IterationTimeline, Lane, Step, StepSample};
 pub use jobs::{CriticalPath, JobIterations, MeanIteration, PathPart, RankTimes};

@@ -275,6 +275,25 @@ fn an_incast_is_as_unfair_if_its_senders_start_a_nanosecond_apart() {
 }
 
 #[test]
+fn an_incast_is_as_unfair_if_each_rack_has_its_own_instant() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['pfc-only']
+        topology = { kind = 'clos', leaves = 2, hosts_per_leaf = 40, spines = 1, leaf_uplinks = 1 }
+        switch.xoff = '50kB'
+        flows = [{ file = 'f.csv' }]",
+    );
+    for (bytes, far) in [(1_000_000, 24), (1_000_000, 7), (30_000, 24)] {
+        let [together, apart] = [0, 1].map(|gap_ns| {
+            let starts = (1..9).map(|src| (src, 0)).chain((40..40 + far).map(|src| (src, gap_ns)));
+            let rows = starts.map(|(src, at_ns)| format!("{src},0,{bytes},{at_ns}\n"));
+            test_dir.write("f.csv", format!("src,dst,bytes,start_ns\n{}", String::from_iter(rows)));
+            figures_of(&test_dir)["fairness_min"].as_f64().unwrap()
+        });
+        assert!(together < 0.97 && (apart - together).abs() < 0.01, "{together} and {apart}");
+    }
+}
+
+#[test]
 fn a_quick_job_does_not_hide_the_slow_iterations_of_a_training_load() {
     let test_dir = TestDir::with_scenario(
         "schemes = ['dcqcn']
