@@ -426,6 +426,27 @@ fn a_ring_that_the_command_forces_is_simulated_as_a_ring() {
 }
 
 #[test]
+fn no_rate_is_fitted_to_a_later_table_that_may_have_run_on_too_few_nics() {
+    let first =
+        format!("{}134217728 33554432 float sum -1 1797.7 74.66 139.99 0", log_of_servers(2, &[]));
+    let plain = "$ mpirun ./all_reduce_perf -b 128M";
+    for before in [
+        format!(
+            "$ for run in 1 2; do mpirun -x NCCL_IB_HCA=mlx5_0 ./all_reduce_perf -b 128M; done\n{first}"
+        ),
+        format!("NCCL_IB_HCA=mlx5_0\n{first}"),
+        format!("NCCL_P2P_DISABLE=1\n{plain}\n{first}\n{plain}"),
+    ] {
+        let found = calibrated_to_ring(&format!("$ export NCCL_ALGO=Ring\n{before}"), 140.0);
+        assert_eq!(found["settings"], serde_json::json!([]), "{before}");
+        assert!(
+            found["notes"].to_string().contains("may have run with NCCL_"),
+            "{before}: {found}"
+        );
+    }
+}
+
+#[test]
 fn no_rate_is_fitted_to_a_test_that_cannot_be_repeated() {
     for (variable, words) in [
         ("A=1", "nearer to that of a ring"),

@@ -26,7 +26,7 @@ pub(super) fn add_to(tests: &mut BTreeMap<usize, Test>, text: &str) {
     let until = |line: usize| lines.partition_point(|it| it.number <= line);
     let collectives = tests.iter_mut().filter(|it| matches!(it.1.kind, TestKind::Collective(..)));
     let (mut ends, mut exports, mut start) = (BTreeSet::new(), Vec::new(), 0);
-    let mut of_last_command = NcclEnvironment::default();
+    let (mut of_last_command, mut listed) = (Variables::default(), BTreeMap::new());
     for (&header, test) in collectives {
         // The tables of several processes may be mixed, so the one before it is the last that has ended.
         let after = ends.range(..header).next_back().map_or(0, |&end| until(end));
@@ -46,27 +46,54 @@ pub(super) fn add_to(tests: &mut BTreeMap<usize, Test>, text: &str) {
         let commands = Vec::from_iter((0..own.len()).filter(is_before_table));
         let (earlier, last) = own.split_at(commands.iter().nth_back(1).map_or(0, |at| at + 1));
         test.environment = read(earlier, last);
-        let rival = match commands[..] {
+        let mut rival = match commands[..] {
             [] => of_last_command.clone(),
-            [first, ..] => read(&[], &own[..=first]),
+            [first, ..] => Variables::of(&read(&[], &own[..=first])),
         };
+        // What `env` printed before an earlier test may still hold, unless it has been printed again.
+        let listing =
+            Vec::from_iter(own.iter().filter(|it| is_lone_assignment(it)).map(as_command));
+        if listing.is_empty() {
+            let unset = listed.iter().filter(|it| !test.environment.values.contains_key(it.0));
+            rival.possible.extend(unset.map(|(name, it)| (String::clone(name), String::clone(it))));
+        } else {
+            listed = NcclEnvironment::of(&listing.concat()).values;
+        }
         let is_logged = |name: &str| {
             let words = format!("NCCL_{name} set by environment");
             own.iter().any(|it| it.text.contains(&words))
         };
         let values = &test.environment.values;
-        let differing = rival
-            .values
-            .iter()
-            .filter(|&(name, it)| values.get(name) != Some(it) && !is_logged(name));
-        let open = rival.unknown.iter().filter(|&name| !values.contains_key(name));
-        let unknown = Vec::from_iter(differing.map(|it| it.0).chain(open).cloned());
+        rival.possible.retain(|(name, it)| values.get(name) != Some(it) && !is_logged(name));
+        rival.unknown.retain(|name| !values.contains_key(name));
+        test.environment.unknown.extend(rival.unknown);
+        test.environment.unknown.extend(rival.possible.iter().map(|it| it.0.clone()));
         if !commands.is_empty() {
-            of_last_command = test.environment.clone();
-            of_last_command.unknown.extend(unknown.iter().cloned());
+            of_last_command = Variables::of(&test.environment);
+            of_last_command.possible.extend(rival.possible.iter().cloned());
         }
-        test.environment.unknown.extend(unknown);
+        test.possible_values = rival.possible;
     }
+}
+
+/// The variables with which a test may have run.
+#[derive(Clone, Default)]
+struct Variables {
+    possible: BTreeSet<(String, String)>,
+    /// Those that may have any value.
+    unknown: BTreeSet<String>,
+}
+
+impl Variables {
+    fn of(environment: &NcclEnvironment) -> Self {
+        let NcclEnvironment { values, unknown, .. } = environment.clone();
+        Self { possible: values.into_iter().collect(), unknown }
+    }
+}
+
+fn is_lone_assignment(line: &Line) -> bool {
+    let text = line.text.trim();
+    text.starts_with("NCCL_") && text.contains('=') && !text.contains([' ', '\\'])
 }
 
 /// Returns the first of the `lines` that matter. Every rank logs the same variables, so those are taken once.
@@ -129,8 +156,10 @@ pub(super) fn obstacle(test: &Test, rack: &Rack) -> Result<Option<String>, Error
         "IB_HCA" => crosses_network && listed_nics(value).is_some_and(|listed| listed < nics),
         _ => false,
     };
-    Ok(values.iter().find(|(name, value)| changes_path(name, value)).map(|(name, value)| {
-        format!("it ran with NCCL_{name}={value:.60}, which the model cannot follow. Run it without that")
+    let sure = values.iter().map(|(name, value)| ("ran", name, value));
+    let possible = test.possible_values.iter().map(|(name, value)| ("may have run", name, value));
+    Ok(sure.chain(possible).find(|(_, name, value)| changes_path(name, value)).map(|(ran, name, value)| {
+        format!("it {ran} with NCCL_{name}={value:.60}, which the model cannot follow. Run it without that")
     }))
 }
 

@@ -26,6 +26,8 @@ pub(super) struct Test {
     pub last_line: usize,
     /// For a collective, the variables with which it ran.
     pub environment: NcclEnvironment,
+    /// The names and values of further variables, with which its log shows that it may have run.
+    pub possible_values: std::collections::BTreeSet<(String, String)>,
     /// Whether its log leaves it open which ranks shared a server.
     pub has_doubtful_servers: bool,
 }
@@ -183,6 +185,7 @@ impl<'a> Section<'a> {
             times,
             last_line,
             environment,
+            possible_values: Default::default(),
             has_doubtful_servers: false,
         })
     }
