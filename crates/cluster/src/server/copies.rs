@@ -109,7 +109,8 @@ impl Server {
         user: Promise,
     ) -> Result<Copies> {
         for &file in files.iter().filter(|&&file| !self.store.path(file).exists()) {
-            self.ensure_local_copy(file, self.file.index()).await.map_err(|error| {
+            self.note_files_of_new_record(&[file].into()).await?;
+            self.copy_from_peers(file, self.file.index()).await.map_err(|error| {
                 match error.kind {
                     Kind::Unavailable => Kind::MissingFile.because(error),
                     _ => error,

@@ -92,7 +92,7 @@ impl Server {
     pub(super) async fn read_file(&self, file: Hash) -> Result<Vec<u8>> {
         let path = self.store.path(file);
         let own = async {
-            self.ensure_local_copy(file, self.file.index()).await?;
+            self.ensure_local_copy(file).await?;
             run_blocking(move || std::fs::read(&path).at(&path)).await
         };
         match own.await {

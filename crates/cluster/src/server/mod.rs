@@ -14,6 +14,7 @@ mod folder;
 mod founding;
 mod heirs;
 mod jobs;
+mod late_copies;
 mod leases;
 mod limits;
 mod matching;

@@ -61,6 +61,10 @@ impl Server {
             return Err(Kind::Unavailable.because(format!("{name} is being removed")));
         }
         lock(&self.handing_over).retain(|file, _| !request.files.contains(file));
+        match request.user {
+            Some(_) => self.note_files_of_new_record(&request.files).await?,
+            None => self.note_late_copies(request.files.clone()).await?,
+        }
         let (store, at_hand) = (self.store.clone(), request.clone());
         let lacking = run_blocking(move || {
             if let Some(Blob(contents)) = &at_hand.contents {
@@ -71,7 +75,7 @@ impl Server {
             here.into_iter().try_for_each(|file| store.confirm(file)).map(|()| lacking)
         });
         for file in lacking.await? {
-            self.ensure_local_copy(file, request.source).await?;
+            self.copy_from_peers(file, request.source).await?;
             let store = self.store.clone();
             run_blocking(move || store.confirm(file)).await?;
         }
@@ -90,7 +94,13 @@ impl Server {
 
     /// Makes sure that this server has an intact copy of `file`, and returns whether it had to
     /// fetch one.
-    pub(super) async fn ensure_local_copy(&self, file: Hash, source: usize) -> Result<bool> {
+    pub(super) async fn ensure_local_copy(&self, file: Hash) -> Result<bool> {
+        self.note_late_copies([file].into()).await?;
+        self.copy_from_peers(file, self.file.index()).await
+    }
+
+    /// Does as [`Self::ensure_local_copy`], but notes nothing, and asks the `source` first.
+    pub(super) async fn copy_from_peers(&self, file: Hash, source: usize) -> Result<bool> {
         let store = self.store.clone();
         if run_blocking(move || Ok(store.is_intact(file))).await? {
             return Ok(false);

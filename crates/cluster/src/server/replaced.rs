@@ -13,7 +13,7 @@ use crate::catalog::{Catalog, Name};
 use crate::store::Store;
 
 /// The longest that a backup may take.
-const KEEP_REPLACED_FOR: Duration = Duration::from_secs(24 * 3600);
+pub(super) const LONGEST_BACKUP: Duration = Duration::from_secs(24 * 3600);
 const LOOK_AT_ALL_EVERY: Duration = Duration::from_secs(3600);
 
 /// The records on the disk that the catalog does without.
@@ -56,7 +56,7 @@ impl Server {
         let mut replaced = lock(&self.replaced);
         for (subject, are_all_old) in judged {
             let mut kept = replaced.by_subject.remove(&subject).unwrap_or_default();
-            let is_old = |it: &mut (Name, Instant)| are_all_old || now - it.1 > KEEP_REPLACED_FOR;
+            let is_old = |it: &mut (Name, Instant)| are_all_old || now - it.1 > LONGEST_BACKUP;
             expired.extend(kept.extract_if(.., is_old).map(|it| it.0));
             replaced.by_subject.extend((!kept.is_empty()).then_some((subject, kept)));
         }
@@ -93,5 +93,5 @@ fn successors(catalog: &Catalog, subject: Hash) -> Vec<Name> {
 }
 
 fn has_recent_record(store: &Store, names: &[Name]) -> bool {
-    names.iter().any(|&name| store.records.age(name).is_none_or(|age| age < KEEP_REPLACED_FOR))
+    names.iter().any(|&name| store.records.age(name).is_none_or(|age| age < LONGEST_BACKUP))
 }

@@ -78,6 +78,7 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         .answer(Server::read_records)
         .answer(Server::find_files)
         .answer(Server::list_pinned)
+        .answer(Server::find_lasting_copies)
         .answer(Server::vote)
         .answer(Server::get_votes)
         .answer(Server::get_upheld_list)
@@ -248,12 +249,13 @@ fn header_of<'a>(request: &'a Request, name: &str) -> Option<&'a str> {
 
 async fn upload(State(server): Shared, Path(hash): Path<Hash>, body: Body) -> Result<()> {
     server.store.make_room(body.size_hint().lower())?;
+    server.note_files_of_new_record(&[hash].into()).await?;
     let chunks = body.into_data_stream().map_err(|error| Kind::Unavailable.because(error));
     server.store.admit(hash, chunks).await
 }
 
 async fn download(State(server): Shared, Path(hash): Path<Hash>) -> Result<Body> {
-    server.ensure_local_copy(hash, server.file.index()).await?;
+    server.ensure_local_copy(hash).await?;
     // The scrub can remove a spare copy at any moment, but only if other servers hold the file.
     download_own(State(server), Path(hash)).await.map_err(|error| Kind::Unavailable.because(error))
 }

@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Server;
 use super::own_copies::KEEP_UNUSED_FOR;
+use super::replaced::LONGEST_BACKUP;
 use crate::Hash;
 use crate::api::CollectGarbage;
 use crate::error::Result;
@@ -158,6 +159,7 @@ impl Server {
         });
         let (mut missing, elsewhere, surplus, unused) = run_blocking(move || {
             store.make_folders()?;
+            store.remove_late_marks(LONGEST_BACKUP);
             let here = BTreeSet::from_iter(store.list());
             let (share, others): (BTreeSet<_>, _) = in_use.iter().partition(|&&file| is_own(file));
             let (mut unused, mut surplus) = (&here - &in_use, &here & &others);
@@ -210,7 +212,7 @@ impl Server {
         let (found, placement) = (self.find_copies(&surplus).await, self.placement());
         surplus
             .retain(|&file| placement.holders_of(file).into_iter().all(|it| found.has(file, it)));
-        surplus
+        self.needless_for_backups(surplus).await
     }
 
     async fn verify_checksums(&self) -> Result<Duration> {
@@ -231,7 +233,7 @@ impl Server {
     async fn repair(&self, file: Hash) -> bool {
         let store = self.store.clone();
         let copy = async {
-            let was_made = self.ensure_local_copy(file, self.file.index()).await?;
+            let was_made = self.ensure_local_copy(file).await?;
             run_blocking(move || store.confirm(file)).await.map(|()| was_made)
         };
         match copy.await {

@@ -1,5 +1,6 @@
 //! A server's files, each named by its checksum: `store/<two hex digits>/<hash>`.
 
+mod late_marks;
 mod records;
 
 use std::fs;

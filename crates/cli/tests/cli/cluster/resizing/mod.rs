@@ -30,14 +30,27 @@ impl Cluster {
     }
 
     /// Waits until each of the `runs` is on exactly so many of the `servers`, and returns how many each has.
+    /// The day for which a surplus copy may be kept for backups passes meanwhile.
     fn wait_for_copies(&self, copies: usize, runs: &[RunRecord], servers: &[usize]) -> Vec<usize> {
         for run in runs {
-            wait_for("its copies", || (self.holders(run, servers).len() == copies).then_some(()));
+            wait_for("its copies", || {
+                self.let_a_day_pass_for_late_copies(servers);
+                (self.holders(run, servers).len() == copies).then_some(())
+            });
         }
         servers
             .iter()
             .map(|&it| runs.iter().flat_map(|run| self.holders(run, &[it])).count())
             .collect()
+    }
+
+    fn let_a_day_pass_for_late_copies(&self, servers: &[usize]) {
+        let then = std::time::SystemTime::now() - std::time::Duration::from_secs(24 * 3600 + 60);
+        let folders =
+            servers.iter().map(|it| self.test_dir.path(&format!("c/server-{it}/store/late")));
+        for mark in folders.flat_map(fs::read_dir).flatten().flatten() {
+            _ = fs::File::open(mark.path()).and_then(|it| it.set_modified(then));
+        }
     }
 
     /// Saves so many local runs, from this seed on, and returns all the runs that the cluster has.

@@ -24,6 +24,32 @@ fn the_others_make_up_the_copies_of_a_dead_server_and_give_them_up_when_it_is_ba
 }
 
 #[test]
+fn a_result_that_moves_to_new_servers_stays_on_an_old_one_for_as_long_as_a_backup_may_take() {
+    let cluster = Cluster::new("--servers 3 --workers 0 --copies 2 --as-separate-machines");
+    let (runs, old, new) = (cluster.save_runs(1, 40), [1, 2, 3], [4, 5, 6]);
+    cluster.wait_for_copies(2, &runs, &old);
+    for host in super::own_addresses() {
+        cluster.test_dir.call(&format!("cluster add-server {host} --dir c")).exits(0);
+    }
+    cluster.up(0);
+    cluster.wait_until_settled_with(6);
+    let count = |run, servers: [usize; 3]| cluster.holders(run, &servers).len();
+    assert!(runs.iter().any(|run| count(run, new) == 2));
+
+    // A copy goes at once if another old server keeps its own.
+    wait_for("surplus copies to go", || {
+        let moved_once = runs.iter().filter(|run| count(run, new) == 1);
+        let (gone, kept): (Vec<_>, Vec<_>) = moved_once.partition(|run| count(run, old) == 1);
+        (gone.len() > 3 * kept.len()).then_some(())
+    });
+    std::thread::sleep(std::time::Duration::from_secs(12));
+    assert!(runs.iter().all(|run| count(run, old) > 0));
+
+    cluster.wait_for_copies(2, &runs, &[1, 2, 3, 4, 5, 6]);
+    assert!(runs.iter().any(|run| count(run, old) == 0));
+}
+
+#[test]
 fn servers_that_are_replaced_by_empty_ones_of_another_build_get_their_files_and_say_so_until_then()
 {
     let cluster = Cluster::new("--servers 3 --workers 0 --copies 2 --as-separate-machines");
