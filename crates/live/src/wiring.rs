@@ -41,6 +41,29 @@ pub(crate) fn outlet_of(fabric: &Fabric, homes: &[usize], switch: NodeId) -> Opt
     Some(peers[switch.index().checked_rem(peers.len())?])
 }
 
+/// The keepers of the outcomes of `host` of which its `leaf` must reach one, for those outcomes to be safe.
+///
+/// A leaf on the host's machine must reach another machine. A leaf on another machine may be cut off and lost
+/// together with the host's, so it must reach some keeper too, unless they are all on those two machines. Any
+/// keeper will do then, or else the death of one spine would stop the load of a fabric that is still connected.
+/// The first is on neither machine.
+pub(crate) fn relays_of(
+    fabric: &Fabric,
+    homes: &[usize],
+    (host, leaf): (NodeId, NodeId),
+    backups: &[NodeId],
+) -> Vec<NodeId> {
+    let home = |id: NodeId| homes[id.index()];
+    let is_elsewhere = |&id: &NodeId| home(id) != home(host) && home(id) != home(leaf);
+    let mut keepers = neighbours(fabric, leaf);
+    keepers.retain(|id| !fabric.topology.is_host(*id) || backups.contains(id));
+    if home(leaf) == home(host) || !keepers.iter().any(is_elsewhere) {
+        keepers.retain(is_elsewhere);
+    }
+    keepers.sort_by_key(|id| (!is_elsewhere(id), fabric.topology.is_host(*id)));
+    keepers
+}
+
 /// How many nodes keep a copy of each host's journal. Two must store a commit, and all must answer
 /// when the host and a leaf of it have both restarted.
 const BACKUPS: usize = 3;

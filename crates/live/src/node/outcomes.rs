@@ -28,6 +28,7 @@
 //! have been replaced, and a NIC's replacement cannot tell whether its predecessor will meet a leaf of its
 //! own. So a NIC that is a replacement waits until an operator says that its predecessor is gone. It then
 //! knows only what has left the earlier machine, so a load runs only while its outcomes reach another.
+//! A leaf on another machine may be cut off together with its hosts, so it must reach one of their *relays*.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration as WallTime;
@@ -42,7 +43,7 @@ use super::wire::Message;
 use crate::bookmarks::{self, BLOCK, Bookmark};
 use crate::event_log::{Entry, EventLog, OutcomeKey, outcome_key};
 use crate::plan::Plan;
-use crate::wiring::{enclosed_hosts, leaves_of, neighbours, outlet_of};
+use crate::wiring::{enclosed_hosts, leaves_of, neighbours, outlet_of, relays_of};
 
 pub(super) struct Outcomes<'a> {
     plan: &'a Plan,
@@ -52,8 +53,6 @@ pub(super) struct Outcomes<'a> {
     keys: BTreeSet<OutcomeKey>,
     /// For each whole block of those, the hash of all up to its end.
     hashes: Vec<u64>,
-    /// A node on another machine that keeps this host's outcomes, if there is any. It is a switch if one is.
-    remote_keeper: Option<NodeId>,
     /// Where this switch passes on the outcomes of enclosed hosts.
     outlet: Option<NodeId>,
     /// The messages to this host that have failed, and of which its load may not know.
@@ -72,6 +71,10 @@ struct Peer {
     hosts: BTreeSet<NodeId>,
     /// Whether it is a leaf whose enclosed hosts' outcomes go to this switch's outlet.
     uses_outlet: bool,
+    /// If it is a host on another machine, the keepers of which this leaf must reach one for its load to run.
+    relays: Vec<NodeId>,
+    /// If it is this host's leaf, and its own copy is not enough, a keeper that is on another machine than both.
+    further_keeper: Option<NodeId>,
     /// Whom it has yet to hear, if it has told this process all that it has. Once that is nobody,
     /// it stays so, unless this node may have been replaced.
     unheard: Option<Vec<NodeId>>,
@@ -114,6 +117,10 @@ impl<'a> Outcomes<'a> {
         let enclosed_near = |switch| {
             neighbours(fabric, switch).into_iter().flat_map(|it| enclosed_hosts(fabric, homes, it))
         };
+        let remote_keeper = keepers_of(plan, node)
+            .filter(|&id| !plan.layout.is_here(id))
+            .min_by_key(|&id| topology.is_host(id));
+        let own_backups = plan.backups_of(node);
         let peer = |id| {
             let is_keeper = |backups: &[NodeId]| !topology.is_host(id) || backups.contains(&id);
             let ours = backups.iter().filter(|(_, it)| is_keeper(it)).map(|(&host, _)| host);
@@ -124,7 +131,19 @@ impl<'a> Outcomes<'a> {
                 }
             }
             let uses_outlet = outlet.is_some() && !enclosed_hosts(fabric, homes, id).is_empty();
-            (id, Peer { hosts, uses_outlet, unheard: None, exchange: Exchange::default() })
+            let (mut relays, mut further_keeper) = (Vec::new(), remote_keeper);
+            if !plan.layout.is_here(id) {
+                relays.extend(
+                    backups
+                        .get(&id)
+                        .into_iter()
+                        .flat_map(|it| relays_of(fabric, homes, (id, node), it)),
+                );
+                further_keeper =
+                    relays_of(fabric, homes, (node, id), &own_backups).first().copied();
+            }
+            let exchange = Exchange::default();
+            (id, Peer { hosts, uses_outlet, relays, further_keeper, unheard: None, exchange })
         };
         let peers = neighbours(fabric, node).into_iter().filter(|_| plan.has_load).map(peer);
         Self {
@@ -133,9 +152,6 @@ impl<'a> Outcomes<'a> {
             kept: Vec::new(),
             keys: BTreeSet::new(),
             hashes: Vec::new(),
-            remote_keeper: keepers_of(plan, node)
-                .filter(|&id| plan.has_load && !plan.layout.is_here(id))
-                .min_by_key(|&id| topology.is_host(id)),
             outlet,
             failed_incoming: BTreeSet::new(),
             peers: peers.collect(),
@@ -188,31 +204,34 @@ impl<'a> Outcomes<'a> {
         }
     }
 
-    /// A keeper on another machine, if this host has a link and its outcomes reach no such keeper.
+    /// A keeper beyond this host's leaves, if the host has a link and no leaf passes its outcomes on far enough.
     pub fn unreached_keeper(&self, links: &Links<'_>) -> Option<NodeId> {
-        let keeper = self.remote_keeper?;
-        let mut leaves = links.neighbours.iter().filter(|it| it.joined_at().is_some()).peekable();
-        let is_way_out =
-            |id| !self.plan.layout.is_here(id) || self.peers[&id].exchange.heard_relaying;
-        (leaves.peek().is_some() && !leaves.any(|it| is_way_out(it.id))).then_some(keeper)
+        let leaves = links.neighbours.iter().filter(|it| it.joined_at().is_some());
+        let unreached = |leaf: &Peer| leaf.further_keeper.filter(|_| !leaf.exchange.heard_relaying);
+        // A leaf that lacks no keeper gives `None`, which is the least.
+        leaves.filter_map(|it| self.peers.get(&it.id)).map(unreached).min()?
     }
 
-    /// Tells each host of this machine whether a keeper on another one is sent its outcomes. That keeper must
-    /// have told all that it has, which may be from a replacement for the host. A leaf that uses this switch's
-    /// outlet is told the same of that.
+    /// Tells each host of this machine whether a keeper on another one is sent its outcomes, and any other host
+    /// whether one of its relays is. That keeper must have told all that it has, which may be from a replacement
+    /// for the host. A leaf that uses this switch's outlet is told the same of that.
     fn tell_of_relaying(&mut self, links: &mut Links<'_>) {
         let (topology, layout) = (&self.plan.fabric.topology, &self.plan.layout);
-        let joined = links.neighbours.iter().filter(|it| it.joined_at().is_some());
-        let ways_out = Vec::from_iter(joined.map(|it| it.id).filter(|&id| {
-            let exchange = &self.peers[&id].exchange;
+        let joined = links.neighbours.iter().filter(|it| it.joined_at().is_some()).map(|it| it.id);
+        let is_heard = |id: &NodeId| self.peers[id].exchange.heard_unheard.is_some();
+        let heard = BTreeSet::from_iter(joined.clone().filter(is_heard));
+        let ways_out = Vec::from_iter(joined.filter(|&id| {
             if layout.is_here(id) {
-                exchange.heard_relaying && !topology.is_host(id) && !topology.is_host(self.node)
+                let is_between_switches = !topology.is_host(id) && !topology.is_host(self.node);
+                self.peers[&id].exchange.heard_relaying && is_between_switches
             } else {
-                exchange.heard_unheard.is_some()
+                heard.contains(&id)
             }
         }));
-        for neighbour in links.neighbours.iter_mut().filter(|it| layout.is_here(it.id)) {
-            let is_relaying = if topology.is_host(neighbour.id) {
+        for neighbour in &mut links.neighbours {
+            let is_relaying = if !layout.is_here(neighbour.id) {
+                self.peers[&neighbour.id].relays.iter().any(|id| heard.contains(id))
+            } else if topology.is_host(neighbour.id) {
                 ways_out.iter().any(|id| self.peers[id].hosts.contains(&neighbour.id))
             } else {
                 self.outlet_for(neighbour.id).is_some_and(|id| ways_out.contains(&id))
