@@ -19,8 +19,7 @@ use crate::plan::{Origin, Plan};
 use crate::recorded::Recorded;
 use crate::resent::Resent;
 use crate::status::StatusReport;
-use crate::tentative::Tentative;
-use crate::{client_rows, totals};
+use crate::{client_rows, tentative, totals};
 
 /// The tag of messages that only their receivers wrote down.
 const UNCONFIRMED: &str = "unconfirmed";
@@ -34,14 +33,16 @@ pub fn gather(folder: &Folder, plan: &Plan) -> Result<PathBuf> {
     let mut builds = BTreeSet::new();
     let mut gaps = Gaps::default();
     let mut resent = Resent::default();
-    let mut recorded = Recorded::read(folder, plan.id).context("the record cannot be written")?;
-    let (mut tentative, mut has_other_machine) = (Tentative::default(), false);
-    let skew = plan.timing.longest_rtt * 2;
+    let mut recorded = Recorded::read(folder, plan).context("the record cannot be written")?;
     for node in plan.fabric.topology.nodes() {
         let entries = event_log_of(folder, plan, node)?;
         event_logs += usize::from(entries.is_some());
         let mut entries = entries.unwrap_or_default();
         end = entries.iter().map(Entry::at).fold(end, Time::max);
+        if plan.can_load_be_taken_over() {
+            let last_reported = StatusReport::read(folder, node).unwrap_or_default().now;
+            recorded.relayed.extend(tentative::relayed(plan, node, &entries, last_reported));
+        }
         resent.take_copies(&mut entries);
         let entries = recorded.extend(node, entries)?;
         end = entries.iter().map(Entry::at).fold(end, Time::max);
@@ -50,23 +51,19 @@ pub fn gather(folder: &Folder, plan: &Plan) -> Result<PathBuf> {
                 builds.insert(build.clone());
             }
         }
-        has_other_machine |= !entries.is_empty() && !plan.layout.is_here(node);
-        if plan.can_load_be_taken_over() && plan.fabric.topology.is_host(node) {
-            let last_reported = StatusReport::read(folder, node).unwrap_or_default().now;
-            tentative.add_event_log(&entries, last_reported, skew);
-        }
         gaps.add_event_log(node, &entries);
         resent.add_event_log(node, &entries);
         fabric.faults.extend(outages(node, &entries));
         records.extend(totals::with_one_set(node, records_in(node, entries), &plan.fabric));
     }
-    resent.merge(&mut records);
-    if !has_other_machine {
-        tentative.withhold(&mut records);
+    resent.add_copies(&mut records);
+    if plan.can_load_be_taken_over() {
+        tentative::withhold(&mut records, &recorded.relayed);
     }
+    resent.merge(&mut records, |host| plan.layout.is_here(host));
     let history = client_rows::read(folder, plan).context("the record cannot be written")?;
     end = history.iter().map(|(_, entry)| client_rows::time(entry.at_ns)).fold(end, Time::max);
-    let unrecorded = gaps.finish(&records, end, skew);
+    let unrecorded = gaps.finish(&records, end, plan.timing.max_skew());
     for (host, entry) in &history {
         records.push(client_rows::record(*host, entry, plan.client_tag, end)?);
     }
@@ -97,7 +94,7 @@ pub fn gather(folder: &Folder, plan: &Plan) -> Result<PathBuf> {
             records,
             fabric_engine::RunOutput { writer, summary },
         )?;
-        recorded.write(folder, dir)
+        recorded.write(folder, plan, dir)
     })
 }
 

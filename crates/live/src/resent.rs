@@ -17,7 +17,7 @@ type Place = (NodeId, QpId, u64);
 
 #[derive(Default)]
 pub(crate) struct Resent {
-    /// The hosts that have resumed their load.
+    /// The hosts that have resumed their load, or that may have.
     hosts: BTreeSet<NodeId>,
     /// The outcomes that nodes have had from their neighbours.
     copies: BTreeMap<OutcomeKey, Record>,
@@ -40,16 +40,27 @@ impl Resent {
         }
     }
 
-    /// Merges what the processes of each restarted host say of its messages. `records` must have
-    /// each node's in the order in which they were written, and none about clients' messages.
-    pub fn merge(mut self, records: &mut Vec<Record>) {
-        // The copies that are left stand in for the rows of lost disks.
+    /// Adds the copies that `records` lack, which stand in for the rows of lost disks and of other machines.
+    pub fn add_copies(&mut self, records: &mut Vec<Record>) {
         records.iter().filter_map(outcome_key).for_each(|key| _ = self.copies.remove(&key));
         self.hosts.extend(self.copies.values().map(|record| record.node));
         records.extend(std::mem::take(&mut self.copies).into_values());
+    }
+
+    /// Merges what the processes of each restarted host say of its messages. `records` must have
+    /// each node's in the order in which they were written, and none about clients' messages.
+    /// `is_here` says whether a host is on this machine.
+    pub fn merge(mut self, records: &mut Vec<Record>, is_here: impl Fn(NodeId) -> bool) {
         let is_end = |record: &&Record| matches!(record.event, Event::Ended { .. });
         let ends = records.iter().filter(is_end).filter_map(place_and_start);
         let ended = BTreeSet::from_iter(ends.map(|(place, _)| place));
+        // The event log of another machine's host may be missing or old. A queue pair that it does not
+        // mention may then be that of a later process.
+        self.hosts.extend(records.iter().filter_map(|record| {
+            let Event::Delivered { src, qp, .. } = record.event else { return None };
+            let is_unknown = || ended.range((src, qp, 0)..=(src, qp, u64::MAX)).next().is_none();
+            (!is_here(src) && is_unknown()).then_some(src)
+        }));
         // A clear-to-send is in an event log only for the sake of a restart.
         records.retain(|record| match record.event {
             Event::Ended { message, .. } => !message.id.is_clear_to_send(),
@@ -215,7 +226,8 @@ mod tests {
         let mut resent = Resent::default();
         resent.take_copies(&mut vec![Entry::Copy(delivered(10, 0, 0))]);
         let mut records = vec![delivered(10, 1, 0)];
-        resent.merge(&mut records);
+        resent.add_copies(&mut records);
+        resent.merge(&mut records, |_| true);
         assert_eq!(records.len(), 2);
     }
 
@@ -234,9 +246,22 @@ mod tests {
         // After its second shutdown, the host ends a message that had a row and one that had none.
         let mut records = vec![unlisted(1, 100), row(2, 0), unlisted(2, 99), row(3, 0), row(3, 1)];
         records.push(record(2, totals));
-        Resent::default().merge(&mut records);
+        Resent::default().merge(&mut records, |_| true);
         records.retain(|it| matches!(it.event, Event::Unlisted { .. }));
         assert_eq!(records, [unlisted(2, 98)]);
+    }
+
+    #[test]
+    fn a_gap_stays_unless_its_sender_may_have_restarted_unseen_on_another_machine() {
+        let last_sequence = |mut records: Vec<Record>, is_here: bool| {
+            records.push(delivered(12, 1, 2));
+            Resent::default().merge(&mut records, |_| is_here);
+            records.last().and_then(place_and_start).unwrap().0.2
+        };
+        assert_eq!(last_sequence(vec![], false), 0);
+        assert_eq!(last_sequence(vec![acked(10, 0, 0)], false), 0);
+        assert_eq!(last_sequence(vec![], true), 2);
+        assert_eq!(last_sequence(vec![acked(12, 1, 2)], false), 2);
     }
 
     #[test]
@@ -253,7 +278,7 @@ mod tests {
             acked(13, 1, 3),
         ]);
         records.push(delivered(15, 1, 5));
-        resent.merge(&mut records);
+        resent.merge(&mut records, |_| true);
         let sequences = records.iter().filter_map(place_and_start).map(|(place, _)| place.2);
         assert_eq!(Vec::from_iter(sequences), [0, 0, 0, 0, 2, 2, 3]);
     }

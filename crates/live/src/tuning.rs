@@ -68,6 +68,12 @@ impl Timing {
         }
     }
 
+    /// A node's clock may be this far ahead of another's that it is connected to, by the delays of the cables
+    /// between them.
+    pub fn max_skew(&self) -> Duration {
+        self.longest_rtt * 2
+    }
+
     pub fn in_simulated_time(&self, wall: WallTime) -> Duration {
         self.pace.scaled(wall.as_secs_f64())
     }

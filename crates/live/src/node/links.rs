@@ -127,13 +127,13 @@ impl<'a> Links<'a> {
     /// ahead of its neighbour by at most the delay of their link.
     pub fn is_catching_up(&self, now: Time) -> bool {
         let lag = self.plan.timing.in_simulated_time(MAX_CATCH_UP_LAG);
-        self.frontier > now + lag.max(self.plan.timing.longest_rtt * 2)
+        self.frontier > now + lag.max(self.plan.timing.max_skew())
     }
 
     /// Whether every node must have started. While one holds its clock at zero, no node of a new
     /// fabric can get further than the delays of the cables between them.
     pub fn is_past_start(&self) -> bool {
-        self.frontier.elapsed() > self.plan.timing.longest_rtt * 2
+        self.frontier.elapsed() > self.plan.timing.max_skew()
     }
 
     /// Waits up to `timeout` for any socket, and reads those that are ready.

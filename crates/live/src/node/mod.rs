@@ -47,7 +47,7 @@ use fabric_model::ids::NodeId;
 
 use fabric_model::record::{Event, Record};
 use fabric_model::schemes::plugin;
-use fabric_model::units::{Duration, Time};
+use fabric_model::units::Time;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::bookmarks::Bookmarks;
@@ -481,7 +481,7 @@ impl<'a> Process<'a> {
             self.rollback_guard.handle_early_start();
         }
         // A NIC repeats its word from half the lag at which a leaf withdraws it, so that the last one stands.
-        let is_behind = self.links.frontier > self.now + self.max_skew();
+        let is_behind = self.links.frontier > self.now + self.plan.timing.max_skew();
         if let Some(nic_adapter) = self.nic_adapter.as_mut().filter(|_| is_behind) {
             nic_adapter.vouch_again();
         }
@@ -491,7 +491,7 @@ impl<'a> Process<'a> {
     /// host that has yet to reach the true time, and a NIC that lives to learn that time gives its word again.
     /// The hosts that have just `joined` may be successors, whose clocks say nothing of an earlier word.
     fn withdraw_outrun_words(&mut self, joined: &[NodeId]) {
-        let (frontier, lag) = (self.links.frontier, self.max_skew() * 2);
+        let (frontier, lag) = (self.links.frontier, self.plan.timing.max_skew() * 2);
         let is_outrun = |clock: Time| frontier > clock + lag;
         if !is_outrun(self.now) {
             return;
@@ -514,7 +514,8 @@ impl<'a> Process<'a> {
         else {
             return false;
         };
-        let young = self.plan.timing.in_simulated_time(TIME_TO_HEAR_OF_FABRIC) + self.max_skew();
+        let young = self.plan.timing.in_simulated_time(TIME_TO_HEAR_OF_FABRIC)
+            + self.plan.timing.max_skew();
         (self.is_fabric_older() && self.now.elapsed() <= young)
             || (nic_adapter.has_predecessor() && !device.has_restarted)
     }
@@ -523,7 +524,7 @@ impl<'a> Process<'a> {
     fn is_fabric_older(&self) -> bool {
         self.started_from_zero_at.is_some_and(|started_at| {
             let own_age = self.plan.timing.in_simulated_time(started_at.elapsed() + MAX_HEAD_START);
-            self.links.frontier.elapsed() > own_age + self.max_skew()
+            self.links.frontier.elapsed() > own_age + self.plan.timing.max_skew()
         })
     }
 
@@ -531,13 +532,8 @@ impl<'a> Process<'a> {
     /// older fabric however long this node has been held at the start.
     fn is_outrun_at_start(&self) -> bool {
         self.started_from_zero_at.is_some()
-            && self.now.elapsed() <= self.max_skew()
-            && self.links.frontier.elapsed() > self.max_skew() * 2
-    }
-
-    /// In a new fabric, a node may be ahead of another by the delays of the cables between them.
-    fn max_skew(&self) -> Duration {
-        self.plan.timing.longest_rtt * 2
+            && self.now.elapsed() <= self.plan.timing.max_skew()
+            && self.links.frontier.elapsed() > self.plan.timing.max_skew() * 2
     }
 
     /// Drops the NIC's device and its links, so that it joins again as one that has restarted.

@@ -180,12 +180,12 @@ impl Live {
         Vec::from_iter(ids.iter().map(restart)).into_iter().for_each(|it| _ = it.wait().exits(0));
     }
 
-    fn wait_for_clocks(&self, ids: &[u32], micros: u64) {
+    pub(super) fn wait_for_clocks(&self, ids: &[u32], micros: u64) {
         let has_passed = |&id| self.node(id)["fabric_time_ns"].as_u64().unwrap() > micros * 1000;
         wait_for("time to pass", || ids.iter().all(has_passed).then_some(()));
     }
 
-    fn wait_until_load_waits(&self, host: u32, is_waiting: bool) {
+    pub(super) fn wait_until_load_waits(&self, host: u32, is_waiting: bool) {
         let warns = || self.node(host)["warning"].to_string().contains("load waits for");
         wait_for("its warning", || (warns() == is_waiting).then_some(()));
     }

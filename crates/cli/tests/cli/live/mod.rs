@@ -9,6 +9,7 @@ mod hardware;
 mod healthy;
 mod incast;
 mod load;
+mod machines;
 mod own_files;
 mod record;
 mod starting;
