@@ -116,6 +116,11 @@ impl<'a> OpenWindow<'a> {
         }
     }
 
+    /// Replaces the end that is expected.
+    pub fn expect_end(&mut self, at: Time) {
+        self.expected_end = at;
+    }
+
     /// Returns the time up to which it has been simulated.
     pub fn now(&self) -> Time {
         self.now

@@ -129,7 +129,7 @@ impl Comparison<'_> {
             [Some(fluid), Some(packets)] => [fluid, packets].map(|it| it.max(self.from)),
             _ => [fluid.posted, packets.posted],
         };
-        let end = if packets.is_under_way { self.packets[1].now } else { packets.delivered };
+        let end = if packets.is_under_way { packets.seen } else { packets.delivered };
         let compared = |ends, share| Some(Compared { unit, fluid, packets, starts, ends, share });
         if !fluid.is_under_way {
             return compared([fluid.delivered, packets.delivered], 1.0);

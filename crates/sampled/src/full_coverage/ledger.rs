@@ -49,6 +49,8 @@ pub(super) struct Work {
     /// When its last message so far was delivered.
     pub delivered: Time,
     pub is_under_way: bool,
+    /// When it had come so far.
+    pub seen: Time,
     /// For a collective or a send of a job, when the last rank so far began it, and how many ranks have.
     pub last_start: Time,
     pub ranks: usize,
@@ -104,6 +106,7 @@ impl Work {
         posted: Time::NEVER,
         delivered: Time::ZERO,
         is_under_way: false,
+        seen: Time::ZERO,
         last_start: Time::ZERO,
         ranks: 0,
     };
@@ -315,6 +318,21 @@ impl<'a> Ledger<'a> {
         delivered.collect()
     }
 
+    /// Ends the messages that wait only for their ACKs in this `state`. Packets that take over end those without a record.
+    pub fn end_delivered(&mut self, state: &HandOver) {
+        for host in &state.hosts {
+            let all = host.qps.iter().flat_map(|qp| qp.messages.iter().map(|it| (qp.id, it)));
+            for (qp, it) in all.filter(|(_, it)| it.is_delivered) {
+                let message = it.message.message;
+                let posting = Some(Posting { start: it.posted_at, qp, sequence: 0 });
+                let event = Event::Ended { message, posting, ending: Ending::Acked };
+                if !message.id.is_clear_to_send() {
+                    self.add(&Record { at: state.now, node: host.runner.host(), event });
+                }
+            }
+        }
+    }
+
     pub fn has_drops(&self) -> bool {
         !self.with_drops.is_empty()
     }
@@ -369,6 +387,7 @@ impl<'a> Ledger<'a> {
         for (unit, bytes) in self.inherited.iter().map(|(&unit, &it)| (unit, it)).chain(earlier) {
             units.entry(unit).and_modify(|work| work.bytes -= bytes);
         }
+        units.values_mut().for_each(|work| work.seen = state.now);
         Progress { now: state.now, units }
     }
 }

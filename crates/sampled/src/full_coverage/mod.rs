@@ -3,16 +3,21 @@
 //! 1. The `pass` runs the fluid model only to find the state from which each span starts, where the `plan` says.
 //! 2. Each span is a `task` that any worker can do. It overlaps the one before it while it warms up, and goes on until it has
 //!    done all that the fluid model did before the next. A `ledger` of each engine shows that, for all the `units` of the load.
+//!    If its `packets` take long to `catch_up` with its `fluid_side`, only the hosts of the `laggards` go on.
 //! 3. Its `output` has the records of that part of the load, its `counters`, and the `drift` between the engines and their `rates`.
 //! 4. The pass has the outputs joined in order (`stitch`), and gives them to the recorder as one run's records.
 //!
 //! If the engines diverge in a span, no later one can be trusted. The run then has packets from start to end, as
 //! has one whose verdict is unsure if that is affordable.
 
+mod catch_up;
 mod counters;
 mod drift;
+mod fluid_side;
+mod laggards;
 mod ledger;
 mod output;
+mod packets;
 mod pass;
 mod plan;
 mod rates;

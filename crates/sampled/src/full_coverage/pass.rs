@@ -307,7 +307,7 @@ impl<'scope, 'a> SpanPass<'scope, 'a> {
         let Some(mut sample) = place.map(|it| samples.swap_remove(it)) else { return false };
         let (start, _, transmissions) = self.started.pop_front().expect("it has been found");
         let output = match sample.packets.of_span.take() {
-            Some(Outcome::Output(packed)) => Output::unpack(&packed),
+            Some(Outcome::Output { packed, .. }) => Output::unpack(&packed),
             _ => None,
         };
         match output {

@@ -1,79 +1,63 @@
 //! One span, as a pure function of the experiment and a state of the fluid model.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
-use fabric_check::check_records;
-use fabric_engine::{OpenWindow, RunControl, RunOutput, write_batches};
-use fabric_fluid::Signals;
-use fabric_model::hand_over::HandOver;
-use fabric_model::ids::{MessageId, NodeId, TagId};
-use fabric_model::record::{Event, Record};
-use fabric_model::units::{Duration, Time};
-use fabric_model::{Experiment, Fabric};
-use fabric_records::{Inheritance, Records, Run, RunWriter, Seam, Summary};
+use fabric_engine::{CoreShare, OpenWindow, RunControl};
+use fabric_model::Experiment;
+use fabric_model::ids::TagId;
+use fabric_model::record::Record;
+use fabric_model::units::Duration;
+use fabric_records::{Inheritance, Seam, Summary};
 use itertools::Itertools;
-use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
-use super::counters::Counters;
-use super::drift::{self, Comparison, is_gathering};
-use super::ledger::{Delivery, Ledger, Progress, Sent, Work};
+use super::catch_up::{CatchUp, CaughtUp, EXPECTED_STEPS, totals};
+use super::drift::{self, Comparison};
+use super::fluid_side::FluidSide;
+use super::ledger::{Delivery, Progress};
 use super::output::{self, Output};
-use super::plan::{Bounds, GRAIN, MAX_OVERLAPS_APART};
-use super::rates::{HeldBack, Pairs, held_back};
-use super::units::Unit;
-use crate::Error;
-use crate::span::Span;
+use super::packets::{Packets, Simulated, ToCheck, checked};
+use super::plan::{Bounds, GRAIN};
 use crate::task::Replay;
-use crate::window::{WindowResult, after_warm_up, broken_promises, kept, scratch_folder};
+use crate::window::WindowResult;
+use crate::{Error, Sample, WindowTask};
 
-/// Packets that have lost nothing wait for no timeout, and may take so many times as long to catch up. Among the many QPs of a large
-/// fabric, one is often cut to a small part of its rate in the fluid model.
-const PATIENCE_WITHOUT_DROPS: u64 = 10;
-
-/// Each look at whether they have caught up comes this much later than the one before.
-const GROWTH_OF_STEPS: f64 = 1.25;
-
-/// The engines count the last bytes of a message differently, by up to so many packets.
-const PACKETS_OF_SLACK: u64 = 2;
+/// All hosts go on while a span catches up, until that has taken this share of the span's own transmissions.
+const SHARE_WITH_ALL_HOSTS: f64 = 0.25;
 
 /// What a span returns.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Outcome {
-    /// A packed [`Output`].
-    Output(#[serde(with = "serde_bytes")] Vec<u8>),
+    Output {
+        /// A packed [`Output`].
+        #[serde(with = "serde_bytes")]
+        packed: Vec<u8>,
+        catching_up: CatchingUp,
+    },
     /// Messages have failed, the fabric has locked, or one engine waits for a long timeout. The state from which the next
     /// span starts is then not like the one in which this span ends.
     Diverged,
 }
 
-/// What the fluid model does in a span.
-struct FluidSide {
-    start: HandOver,
-    /// How far it has come at the next hand-over, or at its end.
-    progress: Progress,
-    /// The hosts between which it has had traffic by then, and the rates that it hands over for them.
-    pairs: Pairs,
-    held_back: BTreeMap<TagId, HeldBack>,
-    longest_pause: Duration,
-    /// What it has delivered by that hand-over, and not yet ended.
-    deliveries: Vec<Delivery>,
-    /// What it ends between the seams.
-    messages: Vec<Sent>,
-    operations: Vec<[u32; 4]>,
+/// What a span has taken past its end, for a worker's log.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct CatchingUp {
+    time: Duration,
+    transmissions: u64,
+    /// The tags that went on without the others, if any did.
+    alone: Vec<String>,
 }
 
-/// The packets of a span, and what has been noted of them.
-struct Packets<'a> {
-    fabric: &'a Fabric,
+/// One try at the packets of a span.
+#[derive(Clone, Copy)]
+struct Try<'a> {
+    experiment: &'a Experiment,
     bounds: Bounds,
-    ledger: Ledger<'a>,
-    events: Vec<Record>,
-    /// The times of stale routes, and the switches with pauses between them at such a time.
-    stale: Vec<Span>,
-    paused_switches: BTreeSet<NodeId>,
-    /// Takes the records on which the promises are checked.
-    to_check: &'a mut dyn FnMut(Vec<Record>),
+    fluid: &'a FluidSide,
+    cores: &'a CoreShare,
+    control: &'a RunControl<'a>,
+    /// See [`SHARE_WITH_ALL_HOSTS`].
+    share_with_all_hosts: f64,
 }
 
 /// Simulates the span with these `bounds`. The `fluid` model must not be past its start.
@@ -87,24 +71,18 @@ pub(crate) fn run_span(
     let fabric = &experiment.fabric;
     let Some(mut side) = FluidSide::of(fluid, bounds, fabric)? else { return Ok(diverged) };
     side.start.split_units(fabric);
-    let scratch = scratch_folder()?;
-    let dir = scratch.path().join("span");
-    let summary = fabric_engine::initial_summary(experiment, "span", "span");
-    let summary = Summary { engine: None, ..summary };
-    let folder = RunOutput { writer: RunWriter::create(&dir, &summary, "")?, summary };
-    let control = &RunControl { on_progress: &|_| {}, should_stop };
-    let simulated = write_batches(experiment, folder, |to_check| {
-        let (events, paused_switches) = Default::default();
-        let (ledger, stale) =
-            (Ledger::new(fabric, &side.start, &[]), crate::gaps::stale_spans(fabric));
-        let packets = Packets { fabric, bounds, ledger, events, stale, paused_switches, to_check };
-        let expected_end = side.progress.now + bounds.overlap;
-        let window = OpenWindow::new(experiment, (&side.start, expected_end), cores, control);
-        packets.simulate(window, &side, experiment)
-    })?;
-    let Some((mut output, result)) = simulated else { return Ok(diverged) };
-    let run = Run::open(&dir)?;
-    let Summary { drops, trimmed_packets, pause, .. } = &run.summary;
+    let (control, mut left_alone) = (&RunControl { on_progress: &|_| {}, should_stop }, None);
+    let simulate = |share_with_all_hosts, left_alone: &mut Option<Vec<TagId>>| {
+        let own = Try { experiment, bounds, fluid: &side, cores, control, share_with_all_hosts };
+        checked(experiment, |to_check| own.simulate(left_alone, to_check))
+    };
+    let mut simulated = simulate(SHARE_WITH_ALL_HOSTS, &mut left_alone)?;
+    // A run that diverges takes hours, so only the packets of all hosts may decide that.
+    if simulated.is_none() && left_alone.is_some() {
+        simulated = simulate(f64::INFINITY, &mut None)?;
+    }
+    let Some(((mut output, catching_up), result, summary)) = simulated else { return Ok(diverged) };
+    let Summary { drops, trimmed_packets, pause, .. } = &summary;
     output.seam = Seam {
         overflow: drops.overflow + drops.lossy,
         drops: drops.total(),
@@ -114,183 +92,85 @@ pub(crate) fn run_span(
         ..output.seam
     };
     Ok(WindowResult {
-        broken_promises: broken_promises(&check_records(&run, &Records::read(&run)?)?),
-        losses: run.summary.losses_at_full_queues(),
-        of_span: Some(Outcome::Output(output.pack())),
+        losses: summary.losses_at_full_queues(),
+        of_span: Some(Outcome::Output { packed: output.pack(), catching_up }),
         ..result
     })
 }
 
-impl FluidSide {
-    /// Returns `None` if no later span could start from the model's state.
-    fn of(mut replay: Replay<'_>, bounds: Bounds, fabric: &Fabric) -> Result<Option<Self>, Error> {
-        replay.advance(bounds.from, |_| {})?;
-        let start = replay.fluid.snapshot();
-        let mut ledger = Ledger::new(fabric, &start, &replay.fluid.pending_records());
-        let until = bounds.next.unwrap_or(Time::NEVER);
-        let Signals { longest_pause, .. } =
-            replay.advance(until, |records| records.iter().for_each(|it| ledger.add(it)))?;
-        let (snapshot, pending) =
-            (replay.fluid.snapshot_for_later(), replay.fluid.pending_records());
-        let state = &snapshot.awake;
-        let (progress, mut deliveries) =
-            (ledger.progress(state, &pending), ledger.deliveries_without_acks(state));
-        let busy = state.hosts.iter().flat_map(|it| &it.qps).filter(|it| !it.messages.is_empty());
-        let is_stalled = busy.map(|it| it.idle_until - state.now).max()
-            > Some(bounds.overlap * MAX_OVERLAPS_APART);
-        let pairs = bounds.next.map(|_| ledger.pairs(state, &pending)).unwrap_or_default();
-        let used = FxHashSet::from_iter(pairs.values().flatten());
-        let state = replay.fluid.complete(snapshot, |src, dst| used.contains(&(src, dst)));
-        let held_back = held_back(&state, &pairs, fabric);
-        drop(state);
-        replay
-            .advance(bounds.next_seam(), |records| records.iter().for_each(|it| ledger.add(it)))?;
-        let is_own = |time: Time| bounds.seam() <= time && time < bounds.next_seam();
-        deliveries.retain(|it| !ledger.messages.contains_key(&it.id));
-        let messages = ledger.messages.into_values().filter(|it| is_own(it.acked));
-        let operations = ledger.operations.into_iter().filter(|(_, it)| is_own(it.1));
-        let operations = operations.map(|it| it.0).sorted_unstable().collect();
-        let side = Self {
-            start,
-            progress,
-            pairs,
-            held_back,
-            longest_pause,
-            deliveries,
-            messages: messages.collect(),
-            operations,
-        };
-        Ok((!is_stalled && !ledger.has_failure).then_some(side))
-    }
-
-    /// Returns how the rates that it hands over differ from those of the `packets` at that instant.
-    fn inherited_in_place_of(
-        &self,
-        packets: &HandOver,
-        fabric: &Fabric,
-    ) -> Vec<(TagId, Inheritance)> {
-        let of_packets = held_back(packets, &self.pairs, fabric);
-        let all = self.held_back.iter();
-        all.filter_map(|(tag, own)| Some((*tag, own.against(&of_packets[tag])?))).collect()
-    }
-
-    /// Returns the messages that had been delivered at the hand-over. Packets end those without a record.
-    fn delivered_at_start(&self) -> BTreeSet<MessageId> {
-        let all = self.start.hosts.iter().flat_map(|it| &it.qps).flat_map(|it| &it.messages);
-        all.filter(|it| it.is_delivered).map(|it| it.message.message.id).collect()
-    }
-
-    /// Returns whether packets that have made this `progress` have done all that the fluid model has.
-    fn is_matched_by(&self, packets: &Ledger<'_>, progress: &Progress, fabric: &Fabric) -> bool {
-        let slack = (fabric.settings.packet.payload.0 * PACKETS_OF_SLACK) as i64;
-        let is_behind = |(unit, fluid): (&Unit, &Work)| match progress.units.get(unit) {
-            _ if is_gathering(*unit, fluid, &fabric.loads) => false,
-            None => fluid.bytes > 0 || !fluid.is_under_way,
-            Some(own) if !own.is_under_way => false,
-            Some(_) if !fluid.is_under_way && unit.is_of_training(&fabric.loads) => true,
-            Some(own) => own.bytes + slack < fluid.bytes,
-        };
-        self.operations.iter().all(|it| packets.operations.contains_key(it))
-            && self.messages.iter().all(|it| packets.messages.contains_key(&it.message.id))
-            && !self.progress.units.iter().any(is_behind)
-    }
-}
-
-impl Packets<'_> {
-    fn note(&mut self, records: Vec<Record>, is_at_end: bool) {
-        let Self { fabric, bounds, .. } = *self;
-        let within = Span { from: bounds.seam(), until: bounds.next_seam() };
-        for record in &records {
-            if !is_at_end {
-                self.ledger.add(record);
-            }
-            self.events.extend(output::event_within(record, within));
-            if let Event::PauseEnded { port, since, .. } = record.event {
-                let ends = [record.node, fabric.topology.ports(record.node)[port.index()].peer];
-                let is_near =
-                    |it: &Span| it.from <= record.at && since <= it.until + bounds.overlap;
-                if self.stale.iter().any(is_near)
-                    && !ends.iter().any(|&it| fabric.topology.is_host(it))
-                {
-                    self.paused_switches.extend(ends);
-                }
-            }
-        }
-        let settled = after_warm_up(Span { from: bounds.from, until: Time::NEVER }, fabric).from;
-        let needed = records.into_iter().filter(|it| !matches!(it.event, Event::PathUsed(_)));
-        (self.to_check)(needed.filter_map(|it| kept(it, settled, fabric)).collect());
-    }
-
-    fn run_until(&mut self, window: &mut OpenWindow<'_>, until: Time) -> Result<(), Error> {
-        let until = until.min(self.fabric.settings.stop_time());
-        Ok(window.run_until(until, |records| self.note(records, false))?)
-    }
-
-    /// Goes on until the packets have done what the fluid model has, and have made up for the `losses` that they had at the
-    /// hand-over, of which the next span knows nothing. Returns `None` if they do not soon enough.
-    fn catch_up(
-        &mut self,
-        window: &mut OpenWindow<'_>,
-        fluid: &FluidSide,
-        losses: &FxHashSet<(NodeId, MessageId, u64)>,
-    ) -> Result<Option<Progress>, Error> {
-        let Bounds { next, overlap, .. } = self.bounds;
-        let mut step = overlap;
-        while !self.ledger.has_failure {
-            let state = window.state();
-            let progress = self.ledger.progress(&state, &[]);
-            let has_recovered = self.ledger.possible_losses(&state).is_disjoint(losses);
-            drop(state);
-            let now = progress.now;
-            let may_end = (next.is_some() && has_recovered) || window.is_drained();
-            if may_end && fluid.is_matched_by(&self.ledger, &progress, self.fabric) {
-                return Ok(Some(progress));
-            }
-            let patience = if self.ledger.has_drops() { 1 } else { PATIENCE_WITHOUT_DROPS };
-            let latest = fluid.progress.now + overlap * (MAX_OVERLAPS_APART * patience);
-            if window.is_drained() || now >= latest.min(self.fabric.settings.stop_time()) {
-                break;
-            }
-            self.run_until(window, (now + step).next_multiple(GRAIN) - GRAIN)?;
-            step = step.scaled(GROWTH_OF_STEPS);
-        }
-        Ok(None)
-    }
-
+impl Try<'_> {
+    /// Returns `None` if the engines diverge. It notes in `left_alone` the tags that go on without the others.
     fn simulate(
-        mut self,
-        mut window: OpenWindow<'_>,
-        fluid: &FluidSide,
-        experiment: &Experiment,
-    ) -> Result<Option<(Output, WindowResult)>, Error> {
-        let (Self { fabric, bounds, .. }, delivered) = (&self, fluid.delivered_at_start());
-        let (fabric, bounds) = (*fabric, *bounds);
+        &self,
+        left_alone: &mut Option<Vec<TagId>>,
+        to_check: ToCheck<'_>,
+    ) -> Simulated<(Output, CatchingUp)> {
+        let Self { experiment, bounds, fluid, cores, control, .. } = *self;
+        let (fabric, delivered) = (&experiment.fabric, fluid.delivered_at_start());
+        let mut packets = Packets::new(fabric, bounds, &fluid.start);
+        let expected_end = fluid.progress.now + bounds.overlap * EXPECTED_STEPS;
+        let mut window = OpenWindow::new(experiment, (&fluid.start, expected_end), cores, control);
         let ended_at_once = fluid.messages.iter().filter(|it| delivered.contains(&it.message.id));
-        self.ledger.messages.extend(ended_at_once.map(|it| (it.message.id, *it)));
-        let totals =
-            |it: &OpenWindow<'_>| (Counters::of(it.totals()), it.transmissions(), it.now());
-        self.run_until(&mut window, bounds.seam())?;
+        packets.ledger.messages.extend(ended_at_once.map(|it| (it.message.id, *it)));
+        packets.run_until(&mut window, bounds.seam(), to_check)?;
         let (before, sent_before, _) = totals(&window);
-        self.run_until(&mut window, fluid.progress.now.next_multiple(GRAIN) - GRAIN)?;
+        packets.run_until(
+            &mut window,
+            fluid.progress.now.next_multiple(GRAIN) - GRAIN,
+            to_check,
+        )?;
         let state = window.state();
-        let at_hand_over = self.ledger.progress(&state, &[]);
-        let losses = self.ledger.possible_losses(&state);
+        let at_hand_over = packets.ledger.progress(&state, &[]);
+        let losses = packets.ledger.possible_losses(&state);
         let inherited = fluid.inherited_in_place_of(&state, fabric);
         drop(state);
+        let step = bounds.overlap;
+        let mut catch_up =
+            CatchUp { experiment, bounds, fluid, cores, control, losses, step, left_alone };
         let mut at_seam = None;
         if bounds.next.is_some() {
-            self.run_until(&mut window, bounds.next_seam())?;
+            packets.run_until(&mut window, bounds.next_seam(), to_check)?;
             at_seam = Some(totals(&window));
         }
-        let Some(at_end) = self.catch_up(&mut window, fluid, &losses)? else { return Ok(None) };
-        let (after, sent, seam) = at_seam.unwrap_or_else(|| totals(&window));
-        let end = window.finish(|records| self.note(records, true))?;
-        if end.deadlocks + end.untested_cycles > 0 {
+        let with_all_hosts =
+            (window.transmissions() as f64 * (1.0 + self.share_with_all_hosts)) as u64;
+        let caught_up = catch_up.run(&mut packets, (window, to_check), with_all_hosts)?;
+        let Some((CaughtUp { progress, state, totals: at_end }, mut result)) = caught_up else {
             return Ok(None);
-        }
-        let (from, packets) = (bounds.from, [&at_hand_over, &at_end]);
-        let units = Comparison { experiment, from, fluid: &fluid.progress, packets }.units();
-        let Self { mut ledger, mut events, paused_switches, .. } = self;
+        };
+        let (after, sent, seam) = at_seam.or(at_end).expect("the last span has noted its totals");
+        result.paused_switches = std::mem::take(&mut packets.paused_switches);
+        let mut output = Output {
+            counters: after.since(&before),
+            transmissions: sent - sent_before,
+            ..self.output(packets, [&at_hand_over, &progress], &inherited)
+        };
+        output.seam.at_ns = seam.as_nanos();
+        output.name_qps([&fluid.start, &state], fabric);
+        let catching_up = CatchingUp {
+            time: progress.now - seam,
+            transmissions: result.transmissions.saturating_sub(sent),
+            alone: left_alone
+                .iter()
+                .flatten()
+                .map(|it| experiment.tags[it.0 as usize].clone())
+                .collect(),
+        };
+        Ok(Some(((output, catching_up), result)))
+    }
+
+    /// Returns the span's part of the load, given the `progress` of its `packets` at the hand-over and at their end.
+    fn output(
+        &self,
+        packets: Packets<'_>,
+        progress: [&Progress; 2],
+        inherited: &[(TagId, Inheritance)],
+    ) -> Output {
+        let (Self { experiment, bounds, fluid, .. }, [_, at_end]) = (*self, progress);
+        let (from, fabric) = (bounds.from, &experiment.fabric);
+        let units =
+            Comparison { experiment, from, fluid: &fluid.progress, packets: progress }.units();
+        let Packets { mut ledger, mut events, .. } = packets;
         let is_own = |it: &Record| (bounds.seam()..bounds.next_seam()).contains(&it.at);
         events.extend(ledger.backoffs.drain(..).filter(is_own));
         let with_packets =
@@ -298,30 +178,110 @@ impl Packets<'_> {
         let deliveries = fluid.deliveries.iter().map(with_packets).collect();
         let messages = fluid.messages.iter().map(|it| ledger.messages[&it.message.id]);
         let messages = messages.sorted_unstable_by_key(|it| (it.posting.start, it.message.id));
-        let operations = fluid.operations.iter().map(|key| {
+        let operations = fluid.operations.iter().map(|(key, _)| {
             let (timing, unit) =
-                output::timing(ledger.operations[key], &mut ledger, (from, &at_end), fabric);
+                output::timing(ledger.operations[key], &mut ledger, (from, at_end), fabric);
             (*key, timing, unit)
         });
-        let drifts = drift::by_tag(&units, &inherited, experiment);
-        let mut output = Output {
+        let drifts = drift::by_tag(&units, inherited, experiment);
+        Output {
             operations: operations.collect(),
             messages: messages.collect(),
             deliveries,
             slices: output::slices(ledger.carried, &units, fabric),
             events,
-            counters: after.since(&before),
-            qps: Vec::new(),
             carries: units.iter().filter_map(|it| Some((it.unit, it.carry()?))).collect(),
             of_training: drift::of_training(&units, &fabric.loads),
-            seam: Seam { at_ns: seam.as_nanos(), drifts, ..Seam::default() },
-            transmissions: sent - sent_before,
+            seam: Seam { drifts, ..Seam::default() },
+            ..Output::default()
+        }
+    }
+}
+
+impl WindowTask {
+    /// Returns whether it is a span of a run with full coverage.
+    pub fn is_span(&self) -> bool {
+        self.bounds.is_some()
+    }
+}
+
+/// Names it in a worker's log.
+impl fmt::Display for WindowTask {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [from, until] =
+            [self.window.span.from, self.window.span.until].map(|it| it.as_nanos() as f64 / 1e6);
+        let kind = if self.is_span() { "span" } else { "window" };
+        write!(out, "the {kind} from {from:.1} to {until:.1} ms")
+    }
+}
+
+impl Sample {
+    /// Says for a worker's log how much work it has been, if it is that of a span.
+    pub fn work_of_span(&self) -> Option<String> {
+        let Some(Outcome::Output { catching_up, .. }) = &self.packets.of_span else { return None };
+        let CatchingUp { time, transmissions, alone } = catching_up;
+        let [all, late] = [self.packets.transmissions, *transmissions].map(|it| it / 1_000_000);
+        let millis = time.as_nanos() as f64 / 1e6;
+        let alone = match alone.is_empty() {
+            true => String::new(),
+            false => format!(", in the end with only the hosts of {}", alone.join(" and ")),
         };
-        output.name_qps([&fluid.start, &end.state], fabric);
-        let transmissions = end.transmissions;
-        Ok(Some((
-            output,
-            WindowResult { transmissions, paused_switches, ..WindowResult::default() },
-        )))
+        Some(format!(
+            "{all} million transmissions, and {late} million of them in {millis:.0} ms of catching up{alone}"
+        ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use fabric_fluid::Fluid;
+    use fabric_model::units::Time;
+    use fabric_scenario::{Request, Scenario};
+
+    use super::*;
+
+    /// Does a span of 2 ms in which the packets' `host` sends nothing for 20 ms, and returns what that takes with the hosts that have
+    /// caught up left out, and with all.
+    fn with_a_late(host: u32) -> [(Output, CatchingUp); 2] {
+        let text = "topology = { kind = 'star', hosts = 16 }
+            training = [
+                { tag = 'large', ranks = '0-9', bytes = '256MiB' },
+                { tag = 'small', ranks = '10-13', bytes = '64MiB' },
+            ]
+            background = [{ tag = 'cache', hosts = '14-15', bytes = '1MiB', load = 0.9, duration = '5ms' }]";
+        let request = Request { text: Some(text.to_owned()), ..Request::default() };
+        let experiment = &Scenario::load(&request).unwrap().build("dcqcn", 1).unwrap();
+        let at = |millis| Time::ZERO + Duration::from_millis(millis);
+        let bounds = Bounds { from: at(1), next: Some(at(3)), overlap: GRAIN, work_of_run: 1.0 };
+        let (cores, should_stop) = (&CoreShare::fixed(1), &false.into());
+        let replay = Replay { fluid: Fluid::new(experiment).unwrap(), threads: cores, should_stop };
+        let mut side = FluidSide::of(replay, bounds, &experiment.fabric).unwrap().unwrap();
+        side.start.split_units(&experiment.fabric);
+        let late = side.start.hosts.iter_mut().find(|it| it.runner.host().0 == host).unwrap();
+        late.qps.iter_mut().for_each(|qp| qp.idle_until = at(21));
+        let (fluid, control) = (&side, &RunControl { on_progress: &|_| {}, should_stop });
+        [SHARE_WITH_ALL_HOSTS, f64::INFINITY].map(|share_with_all_hosts| {
+            let own = Try { experiment, bounds, fluid, cores, control, share_with_all_hosts };
+            let simulated = checked(experiment, |to_check| own.simulate(&mut None, to_check));
+            let (span, result, _) = simulated.unwrap().unwrap();
+            assert!(result.broken_promises.is_empty(), "{:?}", result.broken_promises);
+            span
+        })
+    }
+
+    #[test]
+    fn only_the_hosts_of_a_late_message_or_ring_catch_up_and_find_the_same_lag() {
+        for (host, tag) in [(14, "cache"), (10, "small")] {
+            let [(output, few), (of_all, all)] = with_a_late(host);
+            assert_eq!((few.alone, all.alone.len()), (vec![tag.to_owned()], 0));
+            assert!(few.transmissions * 4 < all.transmissions, "{tag}");
+            assert_eq!(output.messages.len(), of_all.messages.len());
+            let latest_ns = |it: &Output| it.carries.iter().map(|it| it.1.lag.0 / 1000).max();
+            let [own, with_all] = [&output, &of_all].map(|it| latest_ns(it).unwrap());
+            let other = output.seam.drifts["large"].lag_ns;
+            assert!(all.time > Duration::from_millis(15) && few.time == all.time, "{tag}");
+            assert!(own.abs_diff(with_all) < 200_000, "{own}, {with_all}");
+            assert!(other.abs() < 200_000, "{other}");
+        }
     }
 }
