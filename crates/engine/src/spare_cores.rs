@@ -92,6 +92,13 @@ impl SpareCores {
         division.divide();
     }
 
+    /// Removes so many `cores` from the pool. The shares that hold them give them up at their next barriers.
+    pub fn withdraw(&self, cores: usize) {
+        let mut division = self.division();
+        division.spare -= cores.cast_signed();
+        division.divide();
+    }
+
     /// Removes up to `max` cores that no share holds, and returns how many were removed.
     pub fn take(&self, max: usize) -> usize {
         let mut division = self.division();

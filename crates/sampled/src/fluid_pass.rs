@@ -95,7 +95,7 @@ impl Notes {
         WindowTask {
             share,
             bounds: None,
-            start: self.restart_points.last_until(window.span.from),
+            start: self.restart_points.last_until(window.span.from).into(),
             window: window.clone(),
             required_tags: self.required_tags.clone(),
             cost: self.budget.work_of_window(transmissions * share.sqrt()),

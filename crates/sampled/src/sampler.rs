@@ -344,7 +344,14 @@ mod tests {
 
     fn task(from_ns: u64, cost: f64, bounds: Option<Bounds>) -> WindowTask {
         let window = Window { span: Span::of_nanos(from_ns, from_ns + 1), purpose: String::new() };
-        WindowTask { start: [].into(), window, required_tags: Vec::new(), cost, share: 1.0, bounds }
+        WindowTask {
+            start: Default::default(),
+            window,
+            required_tags: Vec::new(),
+            cost,
+            share: 1.0,
+            bounds,
+        }
     }
 
     #[test]

@@ -1,7 +1,6 @@
 //! One window under both engines, as a pure function of the experiment and a restart point.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use fabric_engine::CoreShare;
@@ -40,7 +39,7 @@ pub struct WindowTask {
     /// A packed state of the fluid model from before the window, or nothing for the start of the run. Tasks share
     /// these megabytes, so they are not serialised, and whoever sends a task must send them too.
     #[serde(skip)]
-    pub start: Arc<[u8]>,
+    pub start: crate::PackedState,
     pub(crate) window: Window,
     /// The tags that requirements name, which get figures of their own however many tags there are.
     pub(crate) required_tags: Vec<String>,
@@ -69,6 +68,11 @@ pub trait WindowExecutor: Sync {
     /// Returns how many windows wait for a core, beyond those that will get one soon.
     fn backlog(&self) -> usize {
         0
+    }
+
+    /// Returns how much of the [cost](WindowTask::cost) of the spans that are under way has been done.
+    fn cost_done(&self) -> f64 {
+        0.0
     }
 
     /// Returns whether an earlier try at the run has lacked memory, so that it should hold few states for its windows.
@@ -127,6 +131,7 @@ impl WindowTask {
             return crate::solo::run(tag, experiment, threads, should_stop);
         }
         if let Some(bounds) = self.bounds {
+            threads.expect(crate::cost::seconds_of_window(self.cost));
             let fluid = self.model(experiment, threads.cores())?;
             let replay = Replay { fluid, threads, should_stop };
             let packets = crate::full_coverage::run_span(bounds, experiment, replay)?;
@@ -197,7 +202,10 @@ impl WindowTask {
             return Ok(Fluid::new(experiment)?);
         }
         let damaged = || Error::Refused("the restart point of a window is damaged".to_owned());
-        Ok(Fluid::from_state(experiment, State::unpack(&self.start, threads).ok_or_else(damaged)?)?)
+        Ok(Fluid::from_state(
+            experiment,
+            State::unpack(&self.start.bytes()?, threads).ok_or_else(damaged)?,
+        )?)
     }
 }
 
@@ -294,7 +302,7 @@ mod tests {
         let experiment = Scenario::load(&request).unwrap().build("dcqcn", 1).unwrap();
         let window = Window { span: Span::of_nanos(1_000_000, 3_000_000), purpose: String::new() };
         let task = WindowTask {
-            start: Arc::new([]),
+            start: Default::default(),
             window,
             required_tags: Vec::new(),
             cost: 1.0,

@@ -2,7 +2,7 @@
 
 use std::io::Write;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -39,6 +39,8 @@ struct Updates {
     /// turns on the same cores, so each counts them for itself.
     for_run: SpareCores,
     for_windows: SpareCores,
+    /// See [`Instruction::Idle`].
+    idle: Arc<AtomicUsize>,
     should_stop: Arc<AtomicBool>,
     should_end_turn: Arc<AtomicBool>,
 }
@@ -67,8 +69,8 @@ pub fn run_attempt(dir: &Path, start_pool: impl FnOnce(usize) -> bool) -> Result
     for signal in [SIGTERM, SIGINT, SIGUSR1] {
         signal_hook::flag::register(signal, Arc::clone(&should_stop)).map_err(local)?;
     }
-    let should_end_turn = Arc::default();
-    let updates = Updates { cluster, for_run, for_windows, should_stop, should_end_turn };
+    let (should_end_turn, idle) = Default::default();
+    let updates = Updates { cluster, for_run, for_windows, idle, should_stop, should_end_turn };
     let given = updates.clone();
     let watcher = thread::Builder::new().spawn(move || follow_instructions(&sender, &given));
     if watcher.is_err() || !start_pool(task.max_threads) {
@@ -97,6 +99,7 @@ fn follow_instructions(folders: &Sender<String>, updates: &Updates) {
     for line in io::stdin().lines().map_while(io::Result::ok) {
         match serde_json::from_str(&line) {
             Ok(Instruction::Cores(count)) => pools.iter().for_each(|pool| pool.give(count)),
+            Ok(Instruction::Idle(count)) => updates.idle.store(count, Relaxed),
             Ok(Instruction::Servers(cluster)) => _ = updates.cluster.send_replace(cluster),
             Ok(Instruction::HandOn) => updates.should_stop.store(true, Relaxed),
             Ok(Instruction::EndTurn(is_so)) => updates.should_end_turn.store(is_so, Relaxed),
@@ -229,7 +232,10 @@ impl Task {
         let build = &|| build().map_err(|error| io::Error::other(error.to_string()));
         let free = &|cores| report(&Report::Freed(cores));
         let (new_cores, should_leave) = (&updates.for_windows, &*updates.should_end_turn);
-        Helper { gang, invitation, new_cores, should_leave, free, build }.help().map_err(local)
+        let (worker_idles, demand) = (&*updates.idle, &|cores| report(&Report::SpansLack(cores)));
+        Helper { gang, invitation, new_cores, worker_idles, should_leave, free, demand, build }
+            .help()
+            .map_err(local)
     }
 
     fn run(
@@ -278,6 +284,7 @@ impl Task {
             &updates.for_windows,
             updates.stop(),
             on_change,
+            |note| report(&Report::Note(note)),
         );
         windows.lacked_memory = self.lacked_memory;
         let mut run = prepared.with_windows_on(&windows).run_followed(

@@ -43,6 +43,8 @@ pub(crate) enum Instruction {
     Next(String),
     /// Use so many more cores.
     Cores(usize),
+    /// The worker has no work for so many cores, which a helper's spans may use until it says otherwise.
+    Idle(usize),
     /// Store a checkpoint, and end. A follower asks its leader to.
     HandOn,
     /// Whether its turn is over. A helper then begins no window, and gives its cores back as they come free. A sampled run
@@ -64,6 +66,8 @@ pub(crate) enum Report {
     },
     /// It has no more use for so many of its cores.
     Freed(usize),
+    /// It is a helper whose spans deserve so many more cores. With `None` it has no spans, and no use for idle cores either.
+    SpansLack(Option<usize>),
     /// Its run is sampled, and so needs less memory on fewer cores. It says so before it has taken much.
     IsSampled,
     /// It leads a sampled run, which can use any cores that come free.

@@ -1,5 +1,6 @@
 //! The run's own thread. It goes ahead with the fluid model, starts the spans, and hands their records to the recorder.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -18,6 +19,7 @@ use super::plan::{Bounds, GRAIN, MAX_OVERLAPS_APART, Plan};
 use super::stitch::Stitcher;
 use super::task::Outcome;
 use crate::budget::Budget;
+use crate::cost::seconds_of_window;
 use crate::effort::PassEffort;
 use crate::gaps::{self, Evidence, ExposureMeter, Usage};
 use crate::sample::{Sample, Window};
@@ -25,12 +27,12 @@ use crate::sampler::Sampler;
 use crate::span::Span;
 use crate::survey::Survey;
 use crate::task::WindowTask;
-use crate::{Error, Simulation};
+use crate::{Error, PackedState, Simulation, WindowExecutor};
 
 const PURPOSE: &str = "full coverage";
 
 /// The pass waits while the states of the spans that have not ended take more than [`MemoryNeeds::for_saved_states`]. If others
-/// do those spans, they may also take this share of the memory that no run has reserved.
+/// do those spans, they may also take this share of the memory that no run has reserved, and half of the free disk.
 const SHARE_OF_FREE_MEMORY: f64 = 0.25;
 
 /// It also waits while so many spans wait for a core, since a checkpoint has nothing of what lies beyond the spans that
@@ -50,10 +52,10 @@ pub(super) enum Stop {
 
 /// A hand-over, with all that the pass needs to go on from there.
 #[derive(Clone, Default)]
-struct Start {
+struct Start<S = PackedState> {
     at: Time,
     /// The packed state of the fluid model. It is empty at the start of the run, and once the span has ended.
-    state: Arc<[u8]>,
+    state: S,
     exposure: Vec<u8>,
 }
 
@@ -77,6 +79,7 @@ pub(super) struct SpanPass<'scope, 'a> {
     budget: Budget,
     max_bytes_of_states: usize,
     is_short_of_memory: bool,
+    executor: Option<&'a dyn WindowExecutor>,
     control: &'a RunControl<'a>,
     /// It is `None` once the fluid model has ended, and has left its `usage`.
     cutter: Option<Cutter<'a>>,
@@ -87,13 +90,15 @@ pub(super) struct SpanPass<'scope, 'a> {
     /// The start of the span whose end the fluid model has yet to reach.
     open: Start,
     /// The latest start that still had its state when its span was joined. A resumed run goes on from there.
-    restart: Start,
+    restart: Start<Arc<[u8]>>,
     /// The spans that have been started and not joined, each with its transmissions in the fluid model.
     started: VecDeque<(Start, Window, f64)>,
     /// The samples of the others, without their outputs, and the sum of their transmissions.
     joined: (Vec<Sample>, f64),
     /// How many spans had ended in earlier attempts.
     restored: usize,
+    /// The highest share of the run that has been said to be done. A span may be lost, or turn out to be longer.
+    highest: Cell<f64>,
     stitcher: Stitcher,
     pub sampler: Sampler<'scope, 'a>,
     pub stop: Option<Stop>,
@@ -200,6 +205,7 @@ impl<'scope, 'a> SpanPass<'scope, 'a> {
             budget,
             max_bytes_of_states: MemoryNeeds::for_saved_states().max(free as u64) as usize,
             is_short_of_memory: executor.is_some_and(|it| it.is_short_of_memory()),
+            executor: *executor,
             control,
             cutter: Some(Cutter::new(experiment, fluid, budget)),
             usage: None,
@@ -210,6 +216,7 @@ impl<'scope, 'a> SpanPass<'scope, 'a> {
             started: VecDeque::new(),
             joined: Default::default(),
             restored: 0,
+            highest: Cell::default(),
             stitcher: Stitcher::default(),
             sampler,
             stop: None,
@@ -234,7 +241,7 @@ impl<'scope, 'a> SpanPass<'scope, 'a> {
         } else if is_at_seam || cutter.has_ended() {
             let next = is_at_seam.then(|| Start {
                 at: fluid.now(),
-                state: fluid.state().pack(threads).into(),
+                state: self.keep(fluid.state().pack(threads)),
                 exposure: postcard::to_stdvec(&self.exposure.as_ref().map(|it| &it.exposure))
                     .expect("it is plain data"),
             });
@@ -243,6 +250,23 @@ impl<'scope, 'a> SpanPass<'scope, 'a> {
         match cutter.has_ended() {
             true => self.end_fluid_model(cutter),
             false => self.cutter = Some(cutter),
+        }
+    }
+
+    /// Returns how many bytes the states of the spans that have been started take in memory, and on disk.
+    fn bytes_of_states(&self) -> [usize; 2] {
+        let states = || self.started.iter().map(|it| &it.0.state);
+        [false, true]
+            .map(|is_so| states().filter(|it| it.is_on_disk() == is_so).map(PackedState::len).sum())
+    }
+
+    /// Keeps the state of the next span. It goes to disk if other machines would otherwise have to wait for room in memory.
+    fn keep(&self, state: Vec<u8>) -> PackedState {
+        let [in_memory, on_disk] = self.bytes_of_states();
+        let fits = in_memory + self.open.state.len() + state.len() < self.max_bytes_of_states;
+        match fits || self.executor.is_none() || self.is_short_of_memory {
+            true => Arc::<[u8]>::from(state).into(),
+            false => PackedState::on_disk_if_it_fits(state, on_disk),
         }
     }
 
@@ -316,8 +340,10 @@ impl<'scope, 'a> SpanPass<'scope, 'a> {
         }
         self.joined.0.push(sample);
         self.joined.1 += transmissions;
-        if !start.state.is_empty() {
-            self.restart = start;
+        if let Ok(state) = start.state.bytes()
+            && !state.is_empty()
+        {
+            self.restart = Start { at: start.at, state, exposure: start.exposure };
         }
         true
     }
@@ -326,13 +352,29 @@ impl<'scope, 'a> SpanPass<'scope, 'a> {
     fn has_room(&mut self) -> bool {
         for (start, window, _) in self.started.iter_mut().skip(1) {
             if self.sampler.sample_of(window).is_some() {
-                start.state = Arc::default();
+                start.state = PackedState::default();
             }
         }
-        let held = self.started.iter().map(|it| it.0.state.len()).filter(|&bytes| bytes > 0);
-        let spans =
-            if self.is_short_of_memory { held.clone().count() } else { self.sampler.backlog() };
-        spans < FEW_SPANS && held.sum::<usize>() < self.max_bytes_of_states
+        let held = self.started.iter().filter(|it| !it.0.state.is_empty());
+        let spans = if self.is_short_of_memory { held.count() } else { self.sampler.backlog() };
+        spans < FEW_SPANS && self.bytes_of_states()[0] < self.max_bytes_of_states
+    }
+
+    /// Returns what gives the share of the run that is done, with the parts of the spans under way, until the pass goes on.
+    fn done(&self) -> impl Fn(&Sampler<'_, '_>) -> f64 + use<'a> {
+        let Self { budget, executor, .. } = *self;
+        let cost = |transmissions| budget.work_of_window(transmissions);
+        let started: f64 = self.started.iter().map(|it| cost(it.2)).sum();
+        let joined = cost(self.joined.1) + cost(0.0) * (self.joined.0.len() as f64 - 1.0);
+        let all = self.usage.as_ref().map_or(budget.transmissions, |it| it.1.transmissions());
+        let cut = self.joined.1 + self.started.iter().map(|it| it.2).sum::<f64>();
+        let [joined, started, uncut] =
+            [joined, started, cost((all - cut).max(0.0)) - cost(0.0)].map(seconds_of_window);
+        move |sampler| {
+            let elsewhere = seconds_of_window(executor.map_or(0.0, |it| it.cost_done()));
+            let done = joined + started - sampler.seconds().left + elsewhere;
+            (done / (joined + started + uncut).max(f64::MIN_POSITIVE)).clamp(0.0, 1.0)
+        }
     }
 
     /// Adds what the spans have shown to the `summary` of a run that has finished.
@@ -398,15 +440,17 @@ impl NetworkModel for SpanPass<'_, '_> {
         {
             self.go_ahead(cutter);
         } else if let Some(survey) = self.put_away.take_if(|_| self.started.is_empty()) {
-            self.cutter = Some(self.cutter_at(&self.open.state, survey).expect("it packed this"));
+            let state = self.open.state.bytes().expect("such a run keeps its states in memory");
+            self.cutter = Some(self.cutter_at(&state, survey).expect("it packed this"));
         } else if self.started.is_empty() {
             has_more = self.stitcher.replay_jobs(&self.experiment.fabric, records);
         } else {
             self.make_way_for_spans();
-            let (done, control) = (self.share_done(), self.control);
+            let (done, control, highest) = (self.done(), self.control, &self.highest);
             let backlog = self.sampler.backlog();
             self.sampler.wait_for_one_with(&|sampler| {
-                (control.on_progress)(done);
+                highest.update(|it| it.max(done(sampler)));
+                (control.on_progress)(highest.get());
                 // Other machines take spans without the end of any, and must not run out of them.
                 !sampler.has_executor() || sampler.backlog() >= backlog
             });
@@ -430,9 +474,8 @@ impl NetworkModel for SpanPass<'_, '_> {
     }
 
     fn share_done(&self) -> f64 {
-        let ended = self.started.iter().filter(|it| self.sampler.sample_of(&it.1).is_some());
-        let all = self.usage.as_ref().map_or(self.budget.transmissions, |it| it.1.transmissions());
-        ((self.joined.1 + ended.map(|it| it.2).sum::<f64>()) / all.max(1.0)).min(1.0)
+        self.highest.update(|it| it.max(self.done()(&self.sampler)));
+        self.highest.get()
     }
 
     fn save(&self) -> Vec<u8> {
@@ -470,7 +513,9 @@ impl NetworkModel for SpanPass<'_, '_> {
             self.cutter = Some(cutter);
         }
         self.restart = Start { at, state: state.into(), exposure: exposure.to_vec() };
-        (self.open, self.joined, self.stitcher) = (self.restart.clone(), joined, stitcher);
+        self.open =
+            Start { at, state: self.restart.state.clone().into(), exposure: exposure.to_vec() };
+        (self.joined, self.stitcher) = (joined, stitcher);
         self.sampler.restore(samples);
         self.restored = self.joined.0.len() + self.sampler.samples.len();
         true

@@ -1,20 +1,15 @@
 //! The windows of a sampled run that wait for a result, and who should do which. It does no I/O.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::fmt;
 use std::time::{Duration, Instant};
 
+use super::copy::{Standing, WindowCopy};
 use super::sources::{Source, Sources};
 use super::totals::Totals;
 use super::wire::{News, Request};
 use crate::Hash;
 
-/// A window gets a backup once it has taken this many times as long as its cost suggests. Machines differ
-/// twofold, so an earlier backup would rarely end first.
-const STRAGGLER_FACTOR: f64 = 2.0;
-const MIN_STRAGGLER_TIME: Duration = Duration::from_secs(1);
-/// It also gets one if its helper has been silent for this long.
-const MAX_SILENCE: Duration = Duration::from_millis(1500);
 const MAX_COPIES: usize = 3;
 /// If so many helpers have failed at a window, the cause may be the window or the path between helpers. So the
 /// leader gets the first chance to do it, and otherwise sends its state itself.
@@ -27,12 +22,22 @@ const TIME_TO_COLLECT: Duration = Duration::from_millis(250);
 /// While the fluid pass goes on, a span gets enough threads to end within this share of the time that its run should take.
 const SHARE_OF_RUN_FOR_A_SPAN: f64 = 0.4;
 
+/// A span waits this long for each unit of its cost for a helper with half of the cores that it deserves, and at most so long.
+/// That is about 0.5% of its time on one core.
+const WAIT_FOR_CORES_PER_COST: f64 = 1e-9;
+const MAX_WAIT_FOR_CORES: Duration = Duration::from_secs(10);
+/// A span outlasts a wait of the pass, and would then slow the pass down, on which all helpers depend. So the leader begins none
+/// before the pass has ended, if its helpers have this many times its own cores.
+const HELPERS_TO_KEEP_CORES: usize = 4;
+/// A span that has reached its expected end may still have to catch up, so it counts as no more done than this.
+const MOST_DONE: f64 = 0.95;
+
 /// `T` is what it takes to simulate a window.
 pub(crate) struct Board<T> {
     windows: BTreeMap<usize, Window<T>>,
     /// Counts the windows and their copies.
     last_number: usize,
-    /// The core-seconds that each finished window took for a unit of cost, in order.
+    /// The seconds that each finished window would have taken one thread for a unit of cost, in order.
     paces: Vec<f64>,
     /// The run's share of the cluster's cores.
     pub cores: usize,
@@ -56,16 +61,6 @@ struct Window<T> {
     since: Instant,
     copies: BTreeMap<usize, WindowCopy>,
     losses: usize,
-}
-
-/// One worker's try at a window.
-struct WindowCopy {
-    threads: usize,
-    began: Instant,
-    /// Where its helper listens, and when that was last heard. The leader's own copy has none.
-    helper: Option<(SocketAddr, Instant)>,
-    /// Where its helper is still fetching the state from.
-    source: Option<Source>,
 }
 
 /// Names a copy of a window, and says how many threads it deserves.
@@ -131,39 +126,62 @@ impl<T: Clone> Board<T> {
         waiting.count().saturating_sub(self.helping())
     }
 
+    /// The part of the cost of the spans on the board that has been done.
+    pub fn cost_done(&self) -> f64 {
+        let done = |it: &Window<T>| it.copies.values().map(|it| it.done).fold(0.0, f64::max);
+        self.windows.values().map(|it| it.cost * done(it)).sum()
+    }
+
+    /// How far the copy with this `ticket` has come.
+    pub fn standing(&self, ticket: Ticket) -> Option<Standing> {
+        let copy = self.windows.get(&ticket.window)?.copies.get(&ticket.copy)?;
+        let &WindowCopy { threads, core_seconds, done, .. } = copy;
+        let (helper, time) = (copy.helper.map(|it| it.0), copy.counted_until - copy.began);
+        Some(Standing { helper, threads, time, core_seconds, done })
+    }
+
     /// Any task that has this `start`.
     pub fn task_with(&self, start: Hash) -> Option<T> {
         self.windows.values().find(|it| it.start == start).map(|it| it.task.clone())
     }
 
     /// Hands out a window that nobody has, or else a straggler, if its state can be had now. It prefers a state
-    /// that the `taker` has, then one that no helper has, and then the costliest window. Spans go in order, since
-    /// a run that resumes repeats its fluid pass from the first that is missing.
+    /// that the `taker` has, then one that no helper has, and then the costliest window. Spans that deserve equally
+    /// many threads go in order, since a run that resumes repeats its fluid pass from the first that is missing.
     pub fn take(&mut self, taker: Taker<'_>, now: Instant) -> Option<(Ticket, T)> {
         let (request, free_cores) = match taker {
             Taker::Leader(free_cores) => (None, free_cores),
             Taker::Helper(request) => (Some(request), request.free_cores),
         };
-        let sources = self.sources(now);
+        if request.is_none() && self.keeps_cores_for_pass(free_cores, now) {
+            return None;
+        }
+        let (sources, cost_per_core) = (self.sources(now), self.cost_per_core());
         let choices = self.open_to(request.is_none(), now).filter_map(|(&number, it)| {
+            let deserved = threads_for(it.cost, cost_per_core);
+            let wait = Duration::from_secs_f64(it.cost * WAIT_FOR_CORES_PER_COST);
+            let may_wait = self.has_spans && now < it.since + wait.min(MAX_WAIT_FOR_CORES);
+            if may_wait && 2 * free_cores < deserved {
+                return None;
+            }
             let source = match request.is_none_or(|request| request.has_start == Some(it.start)) {
                 true => None,
                 false => Some(sources.free_for(it.start, it.losses < SUSPICIOUS_LOSSES)?),
             };
             let rank = (it.copies.len(), source.map(|_| sources.is_spread(it.start)));
-            Some((rank, if self.has_spans { 0.0 } else { it.cost }, number, source))
+            Some((rank, if self.has_spans { deserved as f64 } else { it.cost }, number, source))
         });
         let (.., number, source) =
             choices.min_by(|a, b| a.0.cmp(&b.0).then(b.1.total_cmp(&a.1)))?;
-        let (cost_per_core, window) = (self.cost_per_core(), self.windows.get_mut(&number)?);
+        let window = self.windows.get_mut(&number)?;
         let deserved = threads_for(window.cost, cost_per_core);
         let threads = deserved.min(free_cores.max(1));
         // Any other window has ended before further cores could help it.
         let missing = self.work_of_run.map_or(0, |_| deserved - threads);
-        let helper = request.map(|request| (request.address, now));
+        let copy = WindowCopy::new(threads, now, request.map(|it| it.address), source);
         self.last_number += 1;
         self.totals.copies += 1;
-        window.copies.insert(self.last_number, WindowCopy { threads, began: now, helper, source });
+        window.copies.insert(self.last_number, copy);
         Some((
             Ticket { window: number, copy: self.last_number, threads, missing, source },
             window.task.clone(),
@@ -178,16 +196,39 @@ impl<T: Clone> Board<T> {
         };
         copy.helper = copy.helper.map(|(address, _)| (address, now));
         copy.source.take_if(|_| !matches!(news, News::Fetching));
-        if matches!(news, News::Fetching | News::Building) {
-            copy.began = now;
+        copy.count_until(now);
+        match *news {
+            News::Fetching | News::Building => {
+                *copy = WindowCopy::new(copy.threads, now, copy.helper.map(|it| it.0), copy.source);
+            }
+            News::InSpan { done, threads } => {
+                (copy.done, copy.threads) = (done.min(MOST_DONE), threads.max(1));
+            }
+            News::Simulating | News::Done(_) => {}
         }
-        true
+        let is_needed = !self.is_needless_backup(ticket, now);
+        if !is_needed {
+            self.windows.entry(ticket.window).and_modify(|it| _ = it.copies.remove(&ticket.copy));
+        }
+        is_needed
+    }
+
+    /// Whether a helper's copy of a span would end after an earlier one that needs no backup, as when that was only silent for a moment.
+    fn is_needless_backup(&self, ticket: Ticket, now: Instant) -> bool {
+        let window = &self.windows[&ticket.window];
+        let (own, usual) = (&window.copies[&ticket.copy], self.usual_seconds(window));
+        let mut earlier = window.copies.range(..ticket.copy).map(|it| it.1);
+        own.helper.is_some()
+            && earlier.any(|it| {
+                it.due(usual).is_none_or(|due| now < due) && it.seconds_left() < own.seconds_left()
+            })
     }
 
     /// Notes that a copy has ended without a result.
     pub fn lose(&mut self, ticket: Ticket, now: Instant) {
-        if let Some(window) = self.windows.get_mut(&ticket.window) {
-            window.copies.remove(&ticket.copy);
+        if let Some(window) = self.windows.get_mut(&ticket.window)
+            && window.copies.remove(&ticket.copy).is_some()
+        {
             window.since = now;
             window.losses += 1;
         }
@@ -195,16 +236,17 @@ impl<T: Clone> Board<T> {
 
     /// Takes a window off the board because a copy has its result. Returns whether that is the first.
     pub fn finish(&mut self, ticket: Ticket, now: Instant) -> bool {
-        let Some(window) = self.windows.remove(&ticket.window) else { return false };
-        let WindowCopy { threads, began, helper, .. } = window.copies[&ticket.copy];
-        let (totals, core_seconds) =
-            (&mut self.totals, (now - began).as_secs_f64() * threads as f64);
+        let Some(mut window) = self.windows.remove(&ticket.window) else { return false };
+        let copy = window.copies.get_mut(&ticket.copy).expect("a copy with a result is needed");
+        copy.count_until(now);
+        let (WindowCopy { began, helper, core_seconds, serial_seconds, .. }, totals) =
+            (*copy, &mut self.totals);
         totals.windows += 1;
         totals.helped += usize::from(helper.is_some());
         totals.core_seconds += core_seconds;
         totals.longest = totals.longest.max(now - began);
         totals.last_finished = Some(now);
-        let pace = core_seconds / window.cost;
+        let pace = serial_seconds / window.cost;
         self.paces.insert(self.paces.partition_point(|&it| it < pace), pace);
         true
     }
@@ -235,6 +277,15 @@ impl<T: Clone> Board<T> {
         self.is_closing && has_got_on
     }
 
+    /// Whether the leader should leave so many `cores` to a pass that cuts spans, although that waits now.
+    fn keeps_cores_for_pass(&self, cores: usize, now: Instant) -> bool {
+        let copies = self.windows.values().flat_map(|it| it.copies.values());
+        let helping = copies.filter(|it| it.helper.is_some() && it.is_heard(now));
+        self.has_spans
+            && self.totals.pass_ended.is_none()
+            && helping.map(|it| it.threads).sum::<usize>() >= HELPERS_TO_KEEP_CORES * cores
+    }
+
     /// The work that each core has left, if all are to end together.
     fn cost_per_core(&self) -> f64 {
         let left: f64 = self.windows.values().map(|window| window.cost).sum();
@@ -250,7 +301,7 @@ impl<T: Clone> Board<T> {
         let mut sources = Sources::default();
         for window in self.windows.values() {
             for copy in window.copies.values() {
-                match (copy.helper.filter(|&(_, heard)| now < heard + MAX_SILENCE), copy.source) {
+                match (copy.helper.filter(|_| copy.is_heard(now)), copy.source) {
                     (Some(_), Some(source)) => sources.add_transfer(source),
                     (Some((address, _)), None) => sources.add_holder(window.start, address),
                     (None, _) => {}
@@ -275,14 +326,32 @@ impl<T: Clone> Board<T> {
 
     /// From when on a window wants another copy, as far as is known.
     fn due(&self, window: &Window<T>) -> Option<Instant> {
-        window.copies.values().try_fold(window.since, |due, copy| {
-            let slow = self.paces.get(self.paces.len() / 2).map(|median| {
-                let seconds = STRAGGLER_FACTOR * median * window.cost / copy.threads as f64;
-                copy.began + MIN_STRAGGLER_TIME.max(Duration::from_secs_f64(seconds))
-            });
-            let silent = copy.helper.map(|(_, heard)| heard + MAX_SILENCE);
-            Some(due.max(slow.into_iter().chain(silent).min()?))
-        })
+        let usual = self.usual_seconds(window);
+        window.copies.values().try_fold(window.since, |due, copy| Some(due.max(copy.due(usual)?)))
+    }
+
+    /// What one thread takes for a `window` at the median pace so far.
+    fn usual_seconds(&self, window: &Window<T>) -> Option<f64> {
+        self.paces.get(self.paces.len() / 2).map(|median| median * window.cost)
+    }
+}
+
+/// Says for the log how far the run has come.
+impl<T: Clone> fmt::Display for Board<T> {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let waiting = self.windows.values().filter(|it| it.copies.is_empty()).count();
+        let (ended, under_way) = (self.totals.windows, self.windows.len() - waiting);
+        let pass = match self.totals.pass_ended {
+            Some(_) => "has ended",
+            None if self.is_awaited => "waits",
+            None => "goes on",
+        };
+        write!(
+            out,
+            "{ended} spans have ended, {under_way} are under way, and {waiting} wait. Helpers have {} threads \
+             for them, and the fluid pass {pass}",
+            self.helping()
+        )
     }
 }
 
@@ -331,6 +400,54 @@ mod tests {
         assert_eq!(board.wanted(at(0)), 9);
         let tickets = [(); 2].map(|()| board.take(Helper(&request(1, 3)), at(0)).unwrap().0);
         assert_eq!(tickets.map(|it| (it.threads, it.missing)), [(3, 5), (1, 0)]);
+    }
+
+    #[test]
+    fn a_span_that_is_late_and_nearly_done_gets_no_backup() {
+        let (mut board, at) = board(2, &[1, 10]);
+        let [large, small] = [(); 2].map(|()| board.take(Helper(&request(1, 1)), at(0)).unwrap().0);
+        board.finish(small, at(1));
+        let wanted = [0.2, 0.9].map(|done| {
+            board.hear(large, &News::InSpan { done, threads: 1 }, at(50));
+            board.wanted(at(50)) > 0
+        });
+        assert_eq!((wanted, board.cost_done()), ([true, false], 9.0));
+    }
+
+    #[test]
+    fn the_backup_of_a_span_ends_when_the_first_copy_is_heard_again_and_is_ahead() {
+        let (mut board, at) = board(1, &[1]);
+        let [first, backup] =
+            [0, 50].map(|time| board.take(Helper(&request(1, 1)), at(time)).unwrap().0);
+        let news = |done| News::InSpan { done, threads: 1 };
+        assert!(board.hear(backup, &news(0.01), at(51)) && board.hear(first, &news(0.5), at(52)));
+        assert!(!board.hear(backup, &news(0.02), at(52)));
+        board.lose(backup, at(52));
+        assert_eq!((board.helping(), board.wanted(at(52))), (1, 0));
+        assert!(board.finish(first, at(53)));
+    }
+
+    #[test]
+    fn a_long_span_goes_first_and_waits_a_little_for_a_helper_with_enough_cores() {
+        let (mut board, at) = board(80, &[400_000_000, 4_000_000_000, 4_000_000_000]);
+        (board.has_spans, board.work_of_run) = (true, Some(100e9));
+        let mut take = |cores, time| {
+            let taken = board.take(Helper(&request(1, cores)), at(time));
+            taken.map(|(ticket, cost)| (cost / 400_000_000, ticket.threads))
+        };
+        assert_eq!([take(8, 0), take(1, 0), take(1, 1)], [Some((10, 8)), Some((1, 1)), None]);
+        assert_eq!(take(1, 4), Some((10, 1)));
+    }
+
+    #[test]
+    fn a_leader_with_many_helpers_keeps_its_cores_until_its_pass_has_ended() {
+        let (mut board, at) = board(1, &[1; 6]);
+        (board.has_spans, board.is_awaited) = (true, true);
+        let has_state = Request { has_start: Some(Hash::MIN), ..request(1, 1) };
+        (0..4).for_each(|_| _ = board.take(Helper(&has_state), at(0)).unwrap());
+        assert_eq!([1, 2].map(|cores| board.take(Leader(cores), at(1)).is_some()), [false, true]);
+        board.totals.pass_ended = Some(at(1));
+        assert!(board.take(Leader(1), at(1)).is_some());
     }
 
     #[test]

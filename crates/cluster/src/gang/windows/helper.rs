@@ -15,13 +15,12 @@ use fabric_sampled::WindowTask;
 use super::growing::Growing;
 use super::sources::Source;
 use super::thread_limits::ThreadLimits;
-use super::wire::{self, Hello, News, Order, Request};
+use super::wire::{self, HEARTBEAT_EVERY, Hello, News, Order, Request};
 use crate::Hash;
 use crate::api::Invitation;
 use crate::gang::Gang;
 use crate::gang::endpoint::{Endpoint, OutgoingStream};
 
-const HEARTBEAT_EVERY: Duration = Duration::from_millis(400);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Building the fabric may have taken seconds, so a helper without cores waits this long to be given some.
 const WAIT_FOR_CORES: Duration = Duration::from_secs(10);
@@ -36,10 +35,14 @@ pub(crate) struct Helper<'a> {
     pub invitation: &'a Invitation,
     /// The cores that the worker has given it, and that it has not looked at yet.
     pub new_cores: &'a SpareCores,
+    /// How many cores its worker has no work for, and lets its spans use meanwhile.
+    pub worker_idles: &'a AtomicUsize,
     /// Ends its stay early.
     pub should_leave: &'a AtomicBool,
     /// Gives so many cores back.
     pub free: &'a dyn Fn(usize),
+    /// Says how many more cores its spans deserve, or `None` if it has no spans.
+    pub demand: &'a dyn Fn(Option<usize>),
     pub build: &'a (dyn Fn() -> io::Result<Experiment> + Sync),
 }
 
@@ -64,6 +67,7 @@ impl Helper<'_> {
         let (built, idle_cores) = (&OnceLock::new(), &SpareCores::default());
         let (under_way, growing) = (&AtomicUsize::new(0), &Growing::default());
         let (mut stays_until, mut busy_at) = (Instant::now() + MAX_STAY, Instant::now());
+        let (mut has_spans, mut told) = (false, None);
         thread::scope(|scope| {
             while busy_at.elapsed() < WAIT_FOR_CORES || under_way.load(Relaxed) > 0 {
                 if let cores @ 1.. = self.new_cores.take(usize::MAX) {
@@ -76,11 +80,16 @@ impl Helper<'_> {
                 if under_way.load(Relaxed) > 0 {
                     busy_at = Instant::now();
                 }
-                let free_cores @ 1.. = idle_cores.take(usize::MAX) else {
+                let free_cores = growing.top_up(idle_cores.take(usize::MAX));
+                growing.use_idle(self.worker_idles.load(Relaxed));
+                let demand = (has_spans && under_way.load(Relaxed) > 0).then(|| growing.lacking());
+                if std::mem::replace(&mut told, demand) != demand {
+                    (self.demand)(demand);
+                }
+                if free_cores == 0 {
                     thread::sleep(POLL_INTERVAL);
                     continue;
-                };
-                let free_cores @ 1.. = growing.top_up(free_cores) else { continue };
+                }
                 let asked =
                     (Instant::now() < stays_until).then(|| self.ask(&dial, free_cores, &states));
                 let Some(Ok((mut leader, Order { task, threads, missing, .. }))) = asked else {
@@ -92,18 +101,19 @@ impl Helper<'_> {
                 };
                 if built.get().is_none() {
                     let build = |_: &_| (self.build)().map(|it| (ThreadLimits::of(&it), it));
-                    _ = built.set(with_heartbeats(&mut leader, &News::Building, build)??);
+                    _ = built.set(with_heartbeats(&mut leader, &|| News::Building, build)??);
                 }
                 let (limits, experiment) = built.get().expect("it has just been set");
-                let [threads, most] = [(threads, free_cores), (threads + missing, usize::MAX)]
-                    .map(|(wanted, free)| limits.threads(wanted, free));
-                let cores = growing.begin(threads, if missing > 0 { most } else { threads });
-                idle_cores.give(free_cores - threads);
+                let begins_with = limits.threads(threads, free_cores);
+                let most = limits.most(&task, begins_with);
+                let cores = growing.begin(begins_with, most.min(threads + missing), most);
+                has_spans = task.is_span();
+                idle_cores.give(free_cores - begins_with);
                 under_way.fetch_add(1, Relaxed);
                 busy_at = Instant::now();
                 thread::Builder::new().spawn_scoped(scope, move || {
                     _ = answer(leader, &task, experiment, &cores.share);
-                    idle_cores.give(growing.end(&cores));
+                    idle_cores.give(growing.end(cores));
                     under_way.fetch_sub(1, Relaxed);
                 })?;
             }
@@ -130,9 +140,9 @@ impl Helper<'_> {
             };
             let fetch =
                 |_: &_| wire::receive_bytes(&mut dial(address, &Hello::State(order.start))?);
-            states.add(with_heartbeats(&mut leader, &News::Fetching, fetch)??);
+            states.add(with_heartbeats(&mut leader, &|| News::Fetching, fetch)??);
         }
-        order.task.start = states.get(order.start).ok_or(io::ErrorKind::InvalidData)?;
+        order.task.start = states.get(order.start).ok_or(io::ErrorKind::InvalidData)?.into();
         wire::send(&mut leader, &News::Building).map(|()| (leader, order))
     }
 }
@@ -171,14 +181,14 @@ fn answer(
     cores: &CoreShare,
 ) -> io::Result<()> {
     let simulate = |should_stop: &_| task.run_on(experiment, cores, should_stop);
-    let result = with_heartbeats(&mut leader, &News::Simulating, simulate)?;
+    let result = with_heartbeats(&mut leader, &|| News::of(task, cores), simulate)?;
     wire::send(&mut leader, &News::Done(result.map_err(io::Error::other)?.into()))
 }
 
 /// Keeps sending `news` while another thread does `work`, whose flag is set if the leader hangs up.
 fn with_heartbeats<T: Send>(
     leader: &mut OutgoingStream,
-    news: &News,
+    news: &dyn Fn() -> News,
     work: impl FnOnce(&AtomicBool) -> T + Send,
 ) -> io::Result<T> {
     let (should_stop, (sender, results)) = (&AtomicBool::new(false), channel());
@@ -188,7 +198,7 @@ fn with_heartbeats<T: Send>(
             match results.recv_timeout(HEARTBEAT_EVERY) {
                 Err(RecvTimeoutError::Timeout) if should_stop.load(Relaxed) => {}
                 Err(RecvTimeoutError::Timeout) => {
-                    should_stop.store(wire::send(leader, news).is_err(), Relaxed);
+                    should_stop.store(wire::send(leader, &news()).is_err(), Relaxed);
                 }
                 result => return result.map_err(io::Error::other),
             }

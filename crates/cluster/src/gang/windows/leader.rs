@@ -2,20 +2,22 @@
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::mpsc::{Sender, channel};
+use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use fabric_engine::SpareCores;
+use fabric_engine::{CoreShare, SpareCores};
 use fabric_model::Experiment;
 use fabric_sampled::{Error, Sample, WindowExecutor, WindowTask};
 use tokio::sync::watch;
 
 use super::board::{Board, Taker, Ticket};
+use super::copy::Standing;
+use super::growing::Growing;
 use super::thread_limits::ThreadLimits;
 use super::totals::Totals;
-use super::wire::{self, Hello, News, Order, Request};
+use super::wire::{self, HEARTBEAT_EVERY, Hello, News, Order, Request};
 use crate::api::{Invitation, OfferWindows};
 use crate::gang::Stop;
 use crate::gang::endpoint::{self, Endpoint, IncomingStream};
@@ -31,6 +33,9 @@ const STEP_IN_INTERVAL: Duration = Duration::from_millis(250);
 const SOURCE_INTERVAL: Duration = Duration::from_millis(10);
 /// How often a leader looks whether it should stop.
 const STOP_INTERVAL: Duration = Duration::from_millis(50);
+/// The log has each span that takes longer than this, and says this often how far it has come.
+const LOG_SPANS_FROM: Duration = Duration::from_secs(5);
+const LOG_SPANS_EVERY: Duration = Duration::from_secs(60);
 
 /// It listens from the start of the fluid pass until the run needs no more windows.
 pub(crate) struct WindowLeader<'a> {
@@ -39,6 +44,7 @@ pub(crate) struct WindowLeader<'a> {
     idle_cores: &'a SpareCores,
     /// How many windows have the others.
     under_way: Mutex<usize>,
+    growing: Growing,
     limits: OnceLock<ThreadLimits>,
     /// Is told whether the run has windows, whenever that changes.
     on_change: &'a (dyn Fn(bool) + Sync),
@@ -54,6 +60,7 @@ struct Shared {
     line: Mutex<()>,
     stop: Stop,
     is_over: AtomicBool,
+    log: fn(String),
 }
 
 /// A window on the board.
@@ -72,11 +79,12 @@ impl<'a> WindowLeader<'a> {
         idle_cores: &'a SpareCores,
         stop: Stop,
         on_change: &'a (dyn Fn(bool) + Sync),
+        log: fn(String),
     ) -> Self {
         let board = Mutex::new(Board::new(1));
-        let (line, is_over, under_way, limits) = Default::default();
-        let shared = Arc::new(Shared { cluster, attempt, board, line, stop, is_over });
-        Self { shared, idle_cores, under_way, limits, on_change, lacked_memory: false }
+        let (line, is_over, under_way, growing, limits) = Default::default();
+        let shared = Arc::new(Shared { cluster, attempt, board, line, stop, is_over, log });
+        Self { shared, idle_cores, under_way, growing, limits, on_change, lacked_memory: false }
     }
 
     pub fn totals(&self) -> Totals {
@@ -99,13 +107,44 @@ impl<'a> WindowLeader<'a> {
         self.idle_cores.give(free_cores - threads);
         *under_way += 1;
         drop(under_way);
-        let result = window.task.run(experiment, threads, &window.is_over);
-        self.idle_cores.give(threads);
+        let cores = self.growing.begin(threads, threads, limits.most(&window.task, threads));
+        self.share_idle_cores();
+        let result = self.simulate(ticket, &window, experiment, &cores.share);
+        self.idle_cores.give(self.growing.end(cores));
         *lock() -= 1;
-        if self.shared.board().finish(ticket, Instant::now()) {
-            window.end(result);
-        }
+        self.share_idle_cores();
+        self.shared.finish(ticket, &window, result);
         true
+    }
+
+    /// Does a window on the leader's own `cores`, and keeps the board informed as a helper would.
+    fn simulate(
+        &self,
+        ticket: Ticket,
+        Posted { task, is_over, .. }: &Posted,
+        experiment: &Experiment,
+        cores: &CoreShare,
+    ) -> Result<Sample, Error> {
+        thread::scope(|scope| {
+            let (_until_the_end, ended) = channel::<()>();
+            let inform = move || {
+                while ended.recv_timeout(HEARTBEAT_EVERY) == Err(RecvTimeoutError::Timeout) {
+                    self.shared.hear(ticket, task, &News::of(task, cores));
+                }
+            };
+            if task.is_span() {
+                _ = thread::Builder::new().spawn_scoped(scope, inform);
+            }
+            task.run_on(experiment, cores, is_over)
+        })
+    }
+
+    /// Once the pass has ended, the leader's own spans use the cores that have no window.
+    fn share_idle_cores(&self) {
+        let _no_other_takes_cores = self.under_way.lock();
+        if self.totals().pass_ended.is_some() {
+            self.growing.use_idle(self.idle_cores.total());
+        }
     }
 }
 
@@ -116,6 +155,9 @@ impl WindowExecutor for WindowLeader<'_> {
         // Without a listener or its threads, the leader does every window itself.
         _ = spawn(&self.shared, Shared::listen);
         _ = spawn(&self.shared, Shared::stop_when_asked);
+        if has_spans {
+            _ = spawn(&self.shared, Shared::keep_logging);
+        }
     }
 
     fn set_pass_waiting(&self, is_waiting: bool) {
@@ -129,6 +171,10 @@ impl WindowExecutor for WindowLeader<'_> {
     fn pass_has_ended(&self) {
         self.set_pass_waiting(true);
         self.shared.board().totals.pass_ended = Some(Instant::now());
+        self.share_idle_cores();
+        if self.shared.board().has_spans {
+            (self.shared.log)("its fluid pass has ended".to_owned());
+        }
     }
 
     fn windows_have_ended(&self) {
@@ -141,13 +187,17 @@ impl WindowExecutor for WindowLeader<'_> {
         self.shared.board().backlog()
     }
 
+    fn cost_done(&self) -> f64 {
+        self.shared.board().cost_done()
+    }
+
     fn run(
         &self,
         task: &WindowTask,
         experiment: &Experiment,
         should_stop: &AtomicBool,
     ) -> Result<Sample, Error> {
-        let ((results, result), start) = (channel(), Hash::of(&task.start));
+        let ((results, result), start) = (channel(), Hash::of(&task.start.bytes()?));
         let window = Posted { task: task.clone(), start, results, is_over: false.into() };
         self.shared.board().work_of_run = task.work_of_run();
         let number = self.shared.board().add(window.into(), start, task.cost(), Instant::now());
@@ -220,6 +270,17 @@ impl Shared {
         Ok(())
     }
 
+    fn keep_logging(self: Arc<Self>) -> io::Result<()> {
+        loop {
+            thread::sleep(LOG_SPANS_EVERY);
+            if self.is_over.load(Relaxed) {
+                return Ok(());
+            }
+            let line = self.board().to_string();
+            (self.log)(line);
+        }
+    }
+
     /// The helpers that have come go on even if no server answers.
     fn keep_offering(&self, invitation: Invitation) -> io::Result<()> {
         let runtime = single_threaded_runtime().map_err(io::Error::other)?;
@@ -259,7 +320,39 @@ impl Shared {
     fn send_state(&self, start: Hash, mut stream: IncomingStream) -> io::Result<()> {
         let window = self.board().task_with(start).ok_or(io::ErrorKind::NotFound)?;
         self.board().totals.sent_bytes += window.task.start.len();
-        wire::send_bytes(&mut stream, &window.task.start)
+        wire::send_bytes(&mut stream, &window.task.start.bytes().map_err(io::Error::other)?)
+    }
+
+    /// Notes the `news` of a copy of a `task`, and returns whether its result is needed.
+    fn hear(&self, ticket: Ticket, task: &WindowTask, news: &News) -> bool {
+        let mut board = self.board();
+        let before = board.standing(ticket);
+        let is_needed = board.hear(ticket, news, Instant::now());
+        let after = board.standing(ticket);
+        drop(board);
+        let turn = |it: Standing| it.time.as_secs() / LOG_SPANS_EVERY.as_secs();
+        if let Some((before, after)) = before.zip(after)
+            && task.is_span()
+            && turn(before) < turn(after)
+        {
+            (self.log)(format!("{task} is {:.0}% done {after}", after.done * 100.0));
+        }
+        is_needed
+    }
+
+    /// Takes the `result` of a copy of a `window`.
+    fn finish(&self, ticket: Ticket, window: &Posted, result: Result<Sample, Error>) {
+        let mut board = self.board();
+        let standing = board.standing(ticket).filter(|it| it.time >= LOG_SPANS_FROM);
+        if !board.finish(ticket, Instant::now()) {
+            return;
+        }
+        drop(board);
+        let work = result.as_ref().ok().and_then(Sample::work_of_span);
+        if let Some((standing, work)) = standing.zip(work) {
+            (self.log)(format!("{} has ended {standing}. It had {work}", window.task));
+        }
+        window.end(result);
     }
 
     /// Returns `None` once no window wants a helper.
@@ -282,9 +375,7 @@ impl Shared {
         let Some((ticket, window)) = self.wait_for_window(request) else { return Ok(()) };
         let result = self.delegate(&mut stream, ticket, &window);
         let result = result.inspect_err(|_| self.board().lose(ticket, Instant::now()))?;
-        if self.board().finish(ticket, Instant::now()) {
-            window.end(Ok(result));
-        }
+        self.finish(ticket, &window, Ok(result));
         Ok(())
     }
 
@@ -300,7 +391,7 @@ impl Shared {
         loop {
             match wire::receive(stream)? {
                 News::Done(result) => return Ok(*result),
-                news if self.board().hear(ticket, &news, Instant::now()) => {}
+                news if self.hear(ticket, task, &news) => {}
                 _ => return Err(io::ErrorKind::Interrupted.into()),
             }
         }
@@ -335,7 +426,7 @@ training = [{ ranks = 4, bytes = "1GiB", iterations = 100000 }]
         let (cores, (after_turn, at_once)) = (SpareCores::default(), Default::default());
         cores.give(1);
         let (cluster, stop) = (watch::channel(cluster).1, Stop { after_turn, at_once });
-        let leader = &WindowLeader::new(cluster, attempt, &cores, stop, &|_| {});
+        let leader = &WindowLeader::new(cluster, attempt, &cores, stop, &|_| {}, drop);
         leader.pass_has_ended();
 
         let is_over = &AtomicBool::new(false);

@@ -5,6 +5,7 @@
 //! anywhere, so one that is lost or slow is simply done again, at worst by the leader.
 
 mod board;
+mod copy;
 mod growing;
 mod helper;
 mod leader;

@@ -2,6 +2,7 @@
 
 use fabric_engine::{MemoryNeeds, useful_threads};
 use fabric_model::{Census, Experiment};
+use fabric_sampled::WindowTask;
 
 #[derive(Clone, Copy)]
 pub(super) struct ThreadLimits {
@@ -14,6 +15,12 @@ impl ThreadLimits {
     pub fn of(experiment: &Experiment) -> Self {
         let min = MemoryNeeds::of(experiment, &Census::of(experiment)).cores_per_window();
         Self { min, max: useful_threads(&experiment.fabric.topology).max(min) }
+    }
+
+    /// Returns the most threads that a `task` may come to have, if it begins with so many. Only a span lasts long enough to gain.
+    pub fn most(self, task: &WindowTask, threads: usize) -> usize {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        if task.is_span() { self.max.min(cores).max(threads) } else { threads }
     }
 
     pub fn threads(self, wanted: usize, free_cores: usize) -> usize {

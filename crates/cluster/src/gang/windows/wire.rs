@@ -5,13 +5,17 @@
 
 use std::io::{self, Read, Write};
 use std::net::SocketAddr;
+use std::time::Duration;
 
+use fabric_engine::CoreShare;
 use fabric_sampled::{Sample, WindowTask};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::sources::Source;
 use crate::Hash;
+
+pub(super) const HEARTBEAT_EVERY: Duration = Duration::from_millis(400);
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Hello {
@@ -45,7 +49,22 @@ pub(crate) enum News {
     Fetching,
     Building,
     Simulating,
+    /// It is simulating a span on so many `threads`, and has `done` this share of it.
+    InSpan {
+        done: f64,
+        threads: usize,
+    },
     Done(Box<Sample>),
+}
+
+impl News {
+    /// Those of a `task` that is being simulated on these `cores`.
+    pub(super) fn of(task: &WindowTask, cores: &CoreShare) -> Self {
+        match task.is_span() {
+            true => Self::InSpan { done: cores.progress(), threads: cores.held() },
+            false => Self::Simulating,
+        }
+    }
 }
 
 pub(super) fn send(stream: &mut impl Write, message: &impl Serialize) -> io::Result<()> {

@@ -64,6 +64,7 @@ impl Process {
     pub fn hear(&mut self, instruction: &Instruction) {
         match *instruction {
             Instruction::Cores(more) => (self.threads, self.given_at) = (self.threads + more, None),
+            Instruction::Idle(_) => {}
             Instruction::HandOn => self.should_stop = true,
             Instruction::EndTurn(is_so) => self.should_end_turn = is_so,
             _ => {}

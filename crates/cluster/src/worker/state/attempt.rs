@@ -146,6 +146,10 @@ pub(crate) struct Attempt {
     first_cores: usize,
     most_cores: usize,
     max_cores: usize,
+    /// See [`Report::SpansLack`].
+    pub(super) spans_lack: Option<usize>,
+    /// The free cores that its spans may use meanwhile. They do not count as its own.
+    pub(super) idle_cores: usize,
     pub(super) bytes: u64,
     /// The runs whose memory it needs before it can start.
     pub(super) awaits: Vec<Hash>,
@@ -182,6 +186,8 @@ impl Attempt {
             first_cores: cores,
             most_cores: cores,
             max_cores: if is_interactive || part == Part::Helper { threads } else { cores },
+            spans_lack: None,
+            idle_cores: 0,
             bytes: 0,
             awaits: Vec::new(),
             loan: None,
@@ -252,9 +258,17 @@ impl Attempt {
             return;
         }
         self.cores += cores;
+        self.spans_lack = self.spans_lack.map(|it| it.saturating_sub(cores));
         self.most_cores = self.most_cores.max(self.cores);
         if self.stage().is_some() {
             self.actions.push(Action::Tell(Instruction::Cores(cores)));
+        }
+    }
+
+    /// Lets its spans use so many of the worker's free cores.
+    pub(super) fn set_idle_cores(&mut self, cores: usize) {
+        if std::mem::replace(&mut self.idle_cores, cores) != cores && self.stage().is_some() {
+            self.actions.push(Action::Tell(Instruction::Idle(cores)));
         }
     }
 
@@ -289,6 +303,7 @@ impl Attempt {
                 self.gauge.useful_threads = useful;
             }
             Report::Freed(count) => self.cores = self.cores.saturating_sub(count),
+            Report::SpansLack(cores) => self.spans_lack = cores,
             Report::MostlyWaiting => {
                 self.cores = 0;
                 *stage = Stage::Simulating;

@@ -6,6 +6,7 @@ mod crashes;
 mod memory;
 mod pace;
 mod room;
+mod spans;
 #[cfg(test)]
 mod tests;
 
@@ -93,6 +94,7 @@ impl WorkerState {
 
     /// Returns what is to be done after the calls so far, in order for each attempt.
     pub fn take_actions(&mut self) -> Vec<(AttemptId, Action)> {
+        self.settle_idle_cores();
         let each = self.attempts.iter_mut();
         each.flat_map(|(&id, it)| it.actions.drain(..).map(move |action| (id, action))).collect()
     }
@@ -143,6 +145,7 @@ impl WorkerState {
         let Some(attempt) = self.attempts.get_mut(&id) else { return };
         let (stage, earlier_actions) = (attempt.stage(), attempt.actions.len());
         let (mut lacks_memory, is_measured) = (false, matches!(event, Event::Measured { .. }));
+        let is_of_spans = matches!(event, Event::Reported(Report::Freed(_) | Report::SpansLack(_)));
         match event {
             Event::Prepared if attempt.phase == Phase::Preparing => {
                 attempt.phase = Phase::AwaitingMemory;
@@ -200,6 +203,9 @@ impl WorkerState {
         }
         if is_measured {
             self.relieve_memory();
+        }
+        if is_of_spans {
+            self.top_up_spans();
         }
         self.settle();
     }

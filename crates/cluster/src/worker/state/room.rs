@@ -44,9 +44,11 @@ impl WorkerState {
     pub fn share_idle_cores(&mut self) {
         for _ in 0..self.free_cores() {
             let growing = self.attempts.values_mut().filter(|it| it.can_grow());
-            let Some(smallest) = growing.min_by_key(|it| it.cores) else { return };
+            let Some(smallest) = growing.min_by_key(|it| it.cores) else { break };
             smallest.give(1);
         }
+        self.top_up_spans();
+        self.let_spans_use(self.free_cores());
     }
 
     fn room(&self) -> Room {

@@ -48,6 +48,8 @@ fn actions(worker: &mut WorkerState, of: AttemptId) -> Vec<String> {
     let word = |(_, action)| match action {
         Action::Start(_) => "start".into(),
         Action::Tell(Instruction::HandOn) => "hand on".into(),
+        Action::Tell(Instruction::Cores(cores)) => format!("{cores} more"),
+        Action::Tell(Instruction::Idle(cores)) => format!("{cores} idle"),
         Action::Tell(Instruction::EndTurn(is_so)) => format!("end turn: {is_so}"),
         Action::Interrupt(AttemptFailure(cause, _)) => format!("{cause:?}"),
         _ => "other".into(),
@@ -209,4 +211,37 @@ fn a_sweep_whose_runs_keep_crashing_holds_up_no_other() {
     assert_eq!(too_large(&worker), [Hash::of(b"broken")]);
     clock::advance(Duration::from_secs(1));
     assert_eq!(too_large(&worker), []);
+}
+
+/// Begins a helper on one core, whose spans then `lack` so many.
+fn begin_helper(worker: &mut WorkerState, name: &str, lack: usize) -> AttemptId {
+    let attempt = AttemptId { worker: WorkerId(2), claim: 0, run: Hash::of(name.as_bytes()) };
+    let invitation =
+        serde_json::json!({ "address": "127.0.0.1:1", "keys": { "certificate": "", "key": "" } });
+    let assignment = serde_json::json!({
+        "attempt": attempt, "job": { "label": "dcqcn", "seed": 1, "scenario": "", "inputs": {} },
+        "role": { "Helper": invitation }, "threads": 1, "sweep": attempt.run, "is_interactive": true,
+        "lenders": [], "work_done": 0.0,
+    });
+    assert!(worker.begin(&serde_json::from_value(assignment).unwrap()));
+    worker.handle(attempt, Event::Prepared);
+    worker.handle(attempt, Event::Reported(Report::SpansLack(Some(lack))));
+    attempt
+}
+
+#[test]
+fn a_span_gets_the_cores_that_it_lacks_from_other_helpers_and_uses_idle_ones_until_they_have_work()
+{
+    let mut worker = WorkerState::new(4, 1000 * MEGABYTE, 1.0);
+    let other = begin_helper(&mut worker, "other", 2);
+    let late = begin_helper(&mut worker, "late", 1);
+    assert_eq!(actions(&mut worker, late), ["start"]);
+    worker.handle(other, Event::Reported(Report::SpansLack(None)));
+    worker.handle(other, Event::Reported(Report::Freed(3)));
+    assert_eq!(actions(&mut worker, late), ["1 more"]);
+
+    worker.share_idle_cores();
+    assert_eq!((actions(&mut worker, late), worker.free_cores()), (vec!["2 idle".to_owned()], 2));
+    begin(&mut worker, "run", true, &[]);
+    assert_eq!(actions(&mut worker, late), ["1 idle"]);
 }
