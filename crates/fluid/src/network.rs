@@ -54,6 +54,8 @@ pub(crate) struct Network<'a> {
     pub payload: u64,
     pub overhead: u64,
     pub packet: u64,
+    /// What a full packet takes of a congestion window.
+    pub window_packet: Bytes,
     /// What a trimmed packet takes on the wire, and the share of a link that such packets get beside data.
     pub trimmed_packet: u64,
     pub share_of_headers: f64,
@@ -131,6 +133,7 @@ impl<'a> Network<'a> {
             payload: sizes.payload.0,
             overhead: (header + sizes.gap).0,
             packet: packet.0,
+            window_packet: fabric.stream_span(sizes.payload),
             trimmed_packet: (fabric.settings.switch.trimming.size + sizes.gap).min(packet).0,
             share_of_headers: fabric.settings.switch.trimming.link_share,
             ack_share: share(ack + sizes.gap) / f64::from(fabric.ack_interval),

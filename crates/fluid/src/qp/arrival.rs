@@ -1,6 +1,6 @@
 //! What a QP does in the last phase of a step: its bytes move on, and those that arrive cause feedback.
 
-use super::control::Acks;
+use super::acks::Acks;
 use super::telemetry::HopLoad;
 use super::transit::{Passage, Watch};
 use super::{Qp, Wait};
@@ -140,12 +140,12 @@ impl Qp {
         }
         if self.reads_acks {
             let switches = self.route.acks.len() - 1;
-            let mut busiest = HopLoad::default();
+            let (mut busiest, mut pint_code) = (HopLoad::default(), 0);
             if net.fabric.needs.telemetry {
                 let (links, rtt) =
                     (&self.route.data[1..], self.control.path.base_rtt.as_picos() as f32);
                 let links = &links[..switches.min(links.len())];
-                busiest = self.probe.read(
+                (busiest, pint_code) = self.control.acking().probe.read(
                     links,
                     self.class,
                     (rtt, times.1 > step.until, self.stride),
@@ -160,6 +160,7 @@ impl Qp {
                 rtt: round_trip,
                 marking: passage.marking,
                 busiest,
+                pint_code,
                 switches: switches as u8,
             });
         }

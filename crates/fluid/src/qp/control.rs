@@ -1,27 +1,22 @@
 //! Congestion control on one QP: the feedback that is on its way back, and the scheme that acts on it.
+//!
+//! A [`Control`] itself has only what every visit needs. The rest is allocated when a QP first has feedback, which many never
+//! do, and is touched only when some is due. See `journal/2030-the-cost-of-congestion-control.md`.
 
 use std::collections::VecDeque;
 
 use fabric_model::random::Random;
 use fabric_model::schemes::plugin::Handler;
-use fabric_model::schemes::{Ack, AnyScheme, AnyState, CcEvent, Path, SendLimits};
-use fabric_model::telemetry::{Hop, Telemetry};
-use fabric_model::units::{Bytes, Duration};
-use fabric_model::{prefetch, prefetch_lines, prefetch_start};
+use fabric_model::schemes::{AnyScheme, AnyState, CcEvent, Controller, Path, SendLimits, Task};
+use fabric_model::units::{Bytes, Duration, Rate};
+use fabric_model::{prefetch, prefetch_lines};
 use serde::{Deserialize, Serialize};
 
-use super::telemetry::{HopLoad, Sending};
+use super::acks::{Acking, Acks};
+use super::fifo::Fifo;
+use crate::board::LinkId;
 use crate::clock::{NEVER, Picos, Step, picos, time};
 use crate::network::Network;
-
-/// A scheme gets one ACK for a whole step while its QP meets no queue. It gets them one by one, up to this
-/// many, in a step that has marks, because some schemes average over ACKs and not over time. So it does with
-/// [telemetry](super::telemetry).
-const MAX_ACKS_IN_A_STEP: u64 = 16;
-
-/// A run with shortcuts has fewer with telemetry, and all those of a lane's round show the same; see journal/1201.
-const ACKS_IN_A_LARGE_RUN: u64 = 4;
-const ACKS_IN_A_ROUND: u64 = 2;
 
 /// DCQCN's first cut leaves slightly more than half the rate, and should count as backing off.
 const BACKED_OFF_SHARE: f64 = 0.55;
@@ -29,284 +24,352 @@ const BACKED_OFF_SHARE: f64 = 0.55;
 /// Converts bits per second to bytes per picosecond.
 pub(super) const BYTES_PER_PICO: f64 = 1.0 / 8e12;
 
-/// No switch computes this hash of a path, so a NIC that takes a QP over sees its path change.
-const TELEMETRY_PATH: u32 = u32::MAX;
-
 #[derive(Debug, Clone, Serialize, Deserialize)]
-#[repr(C, align(64))]
+#[repr(C)]
 pub(crate) struct Control {
-    pub limits: SendLimits,
+    pub limits: Limits,
+    /// When the scheme's next tick or the next feedback is due.
+    next_change: Picos,
     /// The time of the scheme's last event.
     clock: Picos,
     /// The bytes that have been sent and are not known to have arrived or to be lost. They are counted
     /// only if the scheme `reads_acks`.
     pub in_flight: u64,
-    /// When the next answer to an RTT probe arrives, and the round trip that it shows.
-    rtt_answer: (Picos, Picos),
-
-    pub reads_acks: bool,
     /// How many QPs this one stands for, if it is a [bundle](crate::spread). The scheme sees the share of one.
     pub members: u16,
-    pub path: Path,
-    /// When the receiver may send the next CNP.
-    next_cnp: Picos,
-
-    /// When each CNP arrives that is on its way.
-    cnps: VecDeque<Picos>,
-    acks: VecDeque<Acks>,
-
-    /// The bytes of the congestion window that the scheme knows to be acknowledged.
-    pub acked: u64,
-    /// The byte counter of the one hop that telemetry shows, which stands for the busiest.
-    hop_sent: u64,
-    hop_at: Picos,
-    /// It is kept only under telemetry.
-    pub(super) last_sending: Sending,
-    /// The bytes that have been sent, and are too few for another call of a plug-in's `on_sent`.
-    unreported: u64,
-    pub state: AnyState,
-    /// The answers that follow `rtt_answer`. They are rare, so they stay out of the first cache lines.
-    later_rtt_answers: Vec<(Picos, Picos)>,
+    pub reads_acks: bool,
+    /// Whether the scheme need not hear of the bytes that are sent, until its next event.
+    ignores_sent: bool,
+    has_had_cnps: bool,
+    is_trimmed: bool,
+    /// It is `None` while the scheme is in its first state.
+    engaged: Option<Box<Engaged>>,
+    pub path: OwnPath,
+    acking: Option<Box<Acking>>,
 }
 
-/// The ACKs for the bytes that arrived in one step.
+/// The rate and the congestion window of the scheme's [`SendLimits`].
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Acks {
-    /// When the first and the last reach the sender.
-    pub from: Picos,
-    pub until: Picos,
-    pub bytes: u64,
-    pub rtt: Picos,
-    pub marking: f32,
-    pub busiest: HopLoad,
-    pub switches: u8,
+pub(crate) struct Limits {
+    pub rate: Rate,
+    pub window: f64,
+}
+
+/// The figures of a [`Path`] that differ between QPs.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[repr(C)]
+pub(crate) struct OwnPath {
+    pub line_rate: Rate,
+    pub base_rtt: Duration,
+    pub receiver_rate: Rate,
+}
+
+/// What a QP keeps once its scheme has had an event. The built-in schemes use only the first two cache lines of their state,
+/// because they see one hop of telemetry.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[repr(C, align(64))]
+struct Engaged {
+    probing: Option<Box<Probing>>,
+    state: AnyState,
+    cnps: Cnps,
+}
+
+const _: () = assert!(size_of::<Engaged>() == 320);
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[repr(C)]
+struct Cnps {
+    /// When the receiver may send the next.
+    next: Picos,
+    /// When each arrives that is on its way.
+    under_way: Fifo<Picos, 8>,
+}
+
+/// What only RTT probes and plug-ins need.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+struct Probing {
+    /// When each answer to an RTT probe arrives, and the round trip that it shows.
+    answers: VecDeque<(Picos, Picos)>,
+    /// The bytes that have been sent, and are too few for another call of a plug-in's `on_sent`.
+    unreported: u64,
+}
+
+impl Engaged {
+    #[cold]
+    fn new(path: &Path, net: &Network<'_>) -> Box<Self> {
+        let (state, _) = net.fabric.scheme.start(path);
+        Box::new(Self { probing: None, state, cnps: Cnps::default() })
+    }
+}
+
+/// A QP's scheme, with the time of its last event.
+pub(super) struct Clocked<C> {
+    controller: C,
+    clock: Picos,
+}
+
+impl<C: Controller> Clocked<C> {
+    /// Tells the scheme of an event, after the ticks that were due before it.
+    #[inline(always)]
+    pub fn signal(&mut self, at: Picos, event: CcEvent<'_>) {
+        self.tick_until(at);
+        self.controller.on_event(time(self.clock.max(at)), event);
+        self.clock = self.clock.max(at);
+    }
+
+    #[inline(always)]
+    fn tick_until(&mut self, at: Picos) {
+        while let tick = picos(self.controller.send_limits().next_tick)
+            && tick != NEVER
+            && tick <= at.max(self.clock)
+        {
+            self.clock = self.clock.max(tick);
+            self.controller.on_event(time(tick), CcEvent::Tick);
+        }
+    }
+}
+
+/// What a [`Control`] has its scheme do.
+trait Work {
+    fn with(self, scheme: &mut Clocked<impl Controller>, parts: &mut Parts<'_>);
+}
+
+/// All of a [`Control`] but the scheme's state.
+struct Parts<'a> {
+    control: &'a mut Control,
+    cnps: &'a mut Cnps,
+    probing: &'a mut Option<Box<Probing>>,
+}
+
+/// Does some [`Work`], and then brings what the [`Control`] knows of its scheme up to date.
+impl<W: Work> Task for WithParts<'_, W> {
+    type Output = ();
+
+    #[inline(always)]
+    fn run(self, controller: impl Controller) {
+        let Self(work, mut parts) = self;
+        let mut scheme = Clocked { controller, clock: parts.control.clock };
+        work.with(&mut scheme, &mut parts);
+        let Parts { control, cnps, probing } = parts;
+        let SendLimits { rate, window, next_tick, .. } = scheme.controller.send_limits();
+        (control.limits, control.clock) = (Limits { rate, window }, scheme.clock);
+        control.ignores_sent = scheme.controller.ignores_sent();
+        let cnp = control.has_had_cnps.then(|| cnps.under_way.front().copied()).flatten();
+        let ack = control.acking.as_ref().and_then(|it| Some(it.under_way.front()?.from));
+        let answer = probing.as_ref().and_then(|it| Some(it.answers.front()?.0));
+        control.next_change = picos(next_tick)
+            .min(cnp.unwrap_or(NEVER))
+            .min(ack.unwrap_or(NEVER))
+            .min(answer.unwrap_or(NEVER));
+    }
+}
+
+struct WithParts<'a, W>(W, Parts<'a>);
+
+struct Signal<'a>(Picos, CcEvent<'a>);
+
+impl Work for Signal<'_> {
+    #[inline(always)]
+    fn with(self, scheme: &mut Clocked<impl Controller>, _: &mut Parts<'_>) {
+        scheme.signal(self.0, self.1);
+    }
+}
+
+/// It is the commonest signal, so it is compiled by itself.
+struct Sent(Picos, Bytes);
+
+impl Work for Sent {
+    #[inline(always)]
+    fn with(self, scheme: &mut Clocked<impl Controller>, _: &mut Parts<'_>) {
+        scheme.signal(self.0, CcEvent::Sent(self.1));
+    }
+}
+
+struct CatchUp<'a> {
+    step: &'a Step,
+    random: &'a mut Random,
+    net: &'a Network<'a>,
+}
+
+impl Work for CatchUp<'_> {
+    #[inline(always)]
+    fn with(self, scheme: &mut Clocked<impl Controller>, parts: &mut Parts<'_>) {
+        let (Self { step, random, net }, Parts { control, cnps, probing }) = (self, parts);
+        let middle = step.middle();
+        while control.has_had_cnps
+            && let Some(at) = cnps.under_way.pop_front_if(|at| *at <= middle)
+        {
+            scheme.signal(at, CcEvent::Cnp);
+        }
+        if let Some(mut acking) = control.acking.take() {
+            acking.catch_up((control, scheme), step, random, net);
+            control.acking = Some(acking);
+        }
+        while let Some(probing) = probing
+            && let Some((at, rtt)) = probing.answers.pop_front_if(|it| it.0 <= middle)
+        {
+            scheme.signal(at, CcEvent::Rtt(Duration::from_picos(rtt)));
+        }
+        scheme.tick_until(middle);
+    }
+}
+
+/// Reads the scheme's limits, and whether it ignores the bytes that are sent.
+struct Look;
+
+impl Task for Look {
+    type Output = (SendLimits, bool);
+
+    fn run(self, controller: impl Controller) -> Self::Output {
+        (controller.send_limits(), controller.ignores_sent())
+    }
 }
 
 impl Control {
     pub(super) fn new(path: Path, net: &Network<'_>) -> Self {
-        let (needs, (state, limits)) = (&net.fabric.needs, net.fabric.scheme.start(&path));
+        let (needs, scheme) = (&net.fabric.needs, &net.fabric.scheme);
+        let (limits, ignores_sent) = scheme.run(&mut scheme.start(&path).0, &path, Look);
         let reads_acks = needs.depends_on_prompt_acks()
             || needs.reads_marks_from_acks()
             || limits.window.is_finite()
             // A law may read its rare ACKs, or set its first window later.
             || matches!(net.fabric.scheme, AnyScheme::Plugin(_));
+        let Path { line_rate, base_rtt, receiver_rate, is_trimmed, .. } = path;
         Self {
-            limits,
+            limits: Limits { rate: limits.rate, window: limits.window },
+            next_change: picos(limits.next_tick),
             clock: 0,
             in_flight: 0,
-            reads_acks,
             members: 1,
-            cnps: VecDeque::new(),
-            next_cnp: 0,
-            rtt_answer: (NEVER, 0),
-            later_rtt_answers: Vec::new(),
-            acks: VecDeque::new(),
-            acked: 0,
-            hop_sent: 0,
-            hop_at: 0,
-            last_sending: Sending::default(),
-            unreported: 0,
-            path,
-            state,
+            reads_acks,
+            ignores_sent,
+            has_had_cnps: false,
+            is_trimmed,
+            engaged: None,
+            path: OwnPath { line_rate, base_rtt, receiver_rate },
+            acking: None,
         }
+    }
+
+    #[inline]
+    fn whole_path(&self, net: &Network<'_>) -> Path {
+        let OwnPath { line_rate, base_rtt, receiver_rate } = self.path;
+        let (network_rtt, packet) = (net.fabric.base_rtt, net.window_packet);
+        Path {
+            line_rate,
+            receiver_rate,
+            base_rtt,
+            network_rtt,
+            packet,
+            is_trimmed: self.is_trimmed,
+        }
+    }
+
+    #[inline]
+    fn engaged(&mut self, net: &Network<'_>) -> &mut Engaged {
+        let path = self.whole_path(net);
+        self.engaged.get_or_insert_with(|| Engaged::new(&path, net))
+    }
+
+    #[inline]
+    pub(super) fn acking(&mut self) -> &mut Acking {
+        self.acking.get_or_insert_default()
+    }
+
+    #[inline(always)]
+    fn work(&mut self, work: impl Work, net: &Network<'_>) {
+        let path = self.whole_path(net);
+        let mut engaged = self.engaged.take().unwrap_or_else(|| Engaged::new(&path, net));
+        let Engaged { probing, state, cnps } = &mut *engaged;
+        net.fabric.scheme.run(
+            state,
+            &path,
+            WithParts(work, Parts { control: self, cnps, probing }),
+        );
+        self.engaged = Some(engaged);
     }
 
     /// Starts loading the fields that every visit needs.
     #[inline]
     pub(super) fn prefetch(&self) {
-        prefetch(&self.clock);
-        prefetch(&self.members);
-        prefetch(&self.acks);
+        prefetch(self);
     }
 
-    /// Starts loading the rest of what the scheme needs. That is enough for the one hop of telemetry that it sees.
+    /// Starts loading what the QP needs to send in a `step`.
     #[inline]
-    pub(super) fn prefetch_state(&self) {
-        prefetch_lines(&self.acked, 0..3);
-    }
-
-    #[inline]
-    pub(super) fn prefetch_last_feedback(&self) {
-        if let Some(cnp) = self.cnps.back() {
-            prefetch(cnp);
+    pub(super) fn prefetch_for_sending(&self, step: &Step) {
+        let is_due = self.next_change <= step.middle();
+        if let Some(engaged) = self.engaged.as_deref().filter(|_| is_due || !self.ignores_sent) {
+            prefetch_lines(engaged, 0..2);
+            if self.has_had_cnps {
+                prefetch(&engaged.cnps.next);
+            }
         }
-        match self.acks.back() {
-            Some(acks) => prefetch_lines(acks, 0..2),
-            None if self.reads_acks => prefetch_start(self.acks.as_slices().1),
-            None => {}
+        if let Some(acking) = &self.acking {
+            prefetch_lines(&**acking, 0..3);
         }
     }
 
+    /// Starts loading what the QP needs as its bytes arrive.
     #[inline]
-    pub(super) fn prefetch_first_feedback(&self) {
-        if let Some(cnp) = self.cnps.front() {
-            prefetch(cnp);
+    pub(super) fn prefetch_for_arrival(&self, net: &Network<'_>) {
+        if let Some(engaged) = self.engaged.as_deref().filter(|_| self.has_had_cnps) {
+            prefetch(&engaged.cnps.next);
         }
-        self.acks.iter().take(2).for_each(prefetch);
+        if let Some(acking) = &self.acking {
+            prefetch_lines(&**acking, 0..3 + usize::from(net.fabric.needs.telemetry));
+        }
     }
 
     /// Tells the scheme of an event, after the ticks that were due before it.
-    #[inline]
-    pub(super) fn signal(&mut self, at: Picos, event: CcEvent<'_>, net: &Network<'_>) {
-        self.tick_until(at, net);
-        self.clock = self.clock.max(at);
-        self.limits =
-            net.fabric.scheme.on_event(&mut self.state, &self.path, time(self.clock), event);
-    }
-
-    #[inline]
-    fn tick_until(&mut self, at: Picos, net: &Network<'_>) {
-        while picos(self.limits.next_tick) <= at.max(self.clock) {
-            self.tick(net);
-        }
-    }
-
     #[inline(never)]
-    fn tick(&mut self, net: &Network<'_>) {
-        let at = self.limits.next_tick;
-        self.clock = self.clock.max(picos(at));
-        self.limits = net.fabric.scheme.on_event(&mut self.state, &self.path, at, CcEvent::Tick);
+    pub(super) fn signal(&mut self, at: Picos, event: CcEvent<'_>, net: &Network<'_>) {
+        self.work(Signal(at, event), net);
     }
 
     /// Gives the scheme all that happens up to the middle of `step`. Its limits then hold for the whole
     /// step, so on average they are neither early nor late.
     #[inline]
     pub(super) fn catch_up(&mut self, step: Step, random: &mut Random, net: &Network<'_>) {
-        let middle = step.middle();
-        while let Some(at) = self.cnps.pop_front_if(|at| *at <= middle) {
-            self.signal(at, CcEvent::Cnp, net);
-        }
-        if self.reads_acks {
-            while let Some(acks) = self.acks.pop_front_if(|it| it.from.midpoint(it.until) <= middle)
-            {
-                // A scheme compares the telemetry of two ACKs, so the first step must have two.
-                if net.fabric.needs.telemetry && self.hop_at == 0 {
-                    let drain_times = [acks.busiest.drain_times[0]; 2];
-                    let busiest = HopLoad { drain_times, ..acks.busiest };
-                    let first = Acks { until: acks.from, bytes: 0, busiest, ..acks };
-                    self.acknowledge(first, step.until, random, net);
-                }
-                self.acknowledge(acks, step.until, random, net);
-            }
-        }
-        while self.rtt_answer.0 <= middle {
-            self.answer_next_probe(middle, net);
-        }
-        self.tick_until(middle, net);
-    }
-
-    /// Answers the RTT probes that are under way, at the `latest` by this time. A NIC that takes
-    /// the QP over gets no answer to them, and the scheme would wait for one.
-    pub(super) fn answer_probes_by(&mut self, latest: Picos, net: &Network<'_>) {
-        while self.rtt_answer.0 != NEVER {
-            self.answer_next_probe(latest, net);
+        if self.next_change <= step.middle().max(self.clock) {
+            self.work(CatchUp { step: &step, random, net }, net);
         }
     }
 
-    fn answer_next_probe(&mut self, latest: Picos, net: &Network<'_>) {
-        let later = &mut self.later_rtt_answers;
-        let next = if later.is_empty() { (NEVER, 0) } else { later.remove(0) };
-        let (at, rtt) = std::mem::replace(&mut self.rtt_answer, next);
-        self.signal(at.min(latest), CcEvent::Rtt(Duration::from_picos(rtt)), net);
+    /// Returns the scheme's state, its limits and the bytes that it knows to be acknowledged, for a NIC that takes the QP over `now`.
+    pub(super) fn hand_over(
+        mut self,
+        now: Picos,
+        mut random: Random,
+        net: &Network<'_>,
+    ) -> (AnyState, SendLimits, Bytes) {
+        let awaits_acks = self.acking.as_ref().is_some_and(|it| it.under_way.front().is_some());
+        if awaits_acks || self.engaged(net).cnps.under_way.front().is_some() {
+            self.catch_up(Step::around(now - 1, net.step), &mut random, net);
+        }
+        // That NIC gets no answers to the RTT probes that are under way, and the scheme would wait for one.
+        for (at, rtt) in self.engaged(net).probing.take().unwrap_or_default().answers {
+            self.signal(at.min(now), CcEvent::Rtt(Duration::from_picos(rtt)), net);
+        }
+        let acked = self.acked();
+        if let Some(acking) = self.acking.take() {
+            acking.forget_old_telemetry(&mut self, now, net);
+        }
+        let (path, mut state) = (self.whole_path(net), self.engaged(net).state.clone());
+        let (limits, _) = net.fabric.scheme.run(&mut state, &path, Look);
+        (state, limits, acked)
     }
 
-    fn acknowledge(&mut self, acks: Acks, latest: Picos, random: &mut Random, net: &Network<'_>) {
-        let needs = &net.fabric.needs;
-        let of_packets =
-            acks.bytes.div_ceil(self.packet_of_each(net) * u64::from(net.fabric.ack_interval));
-        // Built-in schemes compare a hop's time only with its last. A plug-in may subtract it from the ACK's.
-        let is_plugin = matches!(net.fabric.scheme, AnyScheme::Plugin(_));
-        let last_stamp = if is_plugin { acks.until.min(latest - 1) } else { acks.until };
-        let of_stamps = last_stamp.saturating_sub(acks.from.max(self.hop_at));
-        let most = match net.has_shortcuts && needs.telemetry {
-            false => MAX_ACKS_IN_A_STEP,
-            true if acks.until - acks.from > net.step => ACKS_IN_A_ROUND,
-            true => ACKS_IN_A_LARGE_RUN,
-        };
-        let count = if needs.telemetry {
-            // No two stamps share a nanosecond.
-            if net.splits_steps_for_telemetry() { of_packets.min(of_stamps / 1000) } else { 1 }
-        } else if acks.marking > 0.0 && needs.reads_marks_from_acks() {
-            of_packets
-        } else {
-            1
-        }
-        .clamp(1, most);
-        let mut left = acks.bytes;
-        let mut telemetry = Telemetry::default();
-        (telemetry.path, telemetry.pint_code) = (TELEMETRY_PATH, acks.busiest.pint_code);
-        for remaining in (1..=count).rev() {
-            let bytes = if remaining == 1 { left } else { left / remaining };
-            left -= bytes;
-            self.in_flight = self.in_flight.saturating_sub(bytes);
-            let before_last = |length: Picos| length * (remaining - 1) / count;
-            let mut at = (acks.until - before_last(acks.until - acks.from)).min(latest - 1);
-            let mut in_flight = self.in_flight;
-            if needs.telemetry {
-                let stamp = last_stamp - before_last(of_stamps);
-                let further = self.last_sending.further_bytes(stamp, latest, net.step);
-                in_flight = in_flight.saturating_add_signed(further as i64);
-                if needs.pint.is_none() {
-                    let load = acks.busiest.in_ack(count + 1 - remaining, count);
-                    telemetry.set_only_hop(self.one_hop(stamp, load));
-                }
-                if is_plugin {
-                    at = at.max(self.hop_at);
-                }
-            }
-            let [newly_acked, in_flight] = [bytes, in_flight].map(|it| self.in_window(it, net));
-            self.acked += newly_acked.0;
-            let ack = Ack {
-                acked: Bytes(self.acked),
-                newly_acked,
-                sent: Bytes(self.acked + in_flight.0),
-                in_flight,
-                coalesced: 0,
-                is_marked: acks.marking > 0.0 && random.unit() < f64::from(acks.marking),
-                rtt: Duration::from_nanos(acks.rtt / 1000),
-                host_time: Duration::ZERO,
-                hops: acks.switches,
-                telemetry: needs.telemetry.then_some(&telemetry),
-            };
-            self.signal(at, CcEvent::Ack(&ack), net);
-        }
+    /// Returns the bytes of the congestion window that the scheme knows to be acknowledged.
+    pub(super) fn acked(&self) -> Bytes {
+        Bytes(self.acking.as_ref().map_or(0, |it| it.acked))
     }
 
-    /// Returns a hop of the QP's own line rate, which is as loaded as the busiest link.
-    fn one_hop(&mut self, stamp: Picos, (utilisation, drain_time): (f32, f32)) -> Hop {
-        let (rate, at) = (self.path.line_rate, stamp.max(self.hop_at + 1));
-        let per_pico = rate.as_bps() / 8e12;
-        self.hop_sent += (f64::from(utilisation) * per_pico * (at - self.hop_at) as f64) as u64;
-        self.hop_at = at;
-        let queued = Bytes((f64::from(drain_time) * per_pico) as u64);
-        Hop { at: time(at), sent: Bytes(self.hop_sent), queued, rate }
-    }
-
-    /// Prepares the scheme for a NIC that takes the QP over `now`, if the QP has been idle for a round trip.
-    ///
-    /// The first ACK after such a break would replace the scheme's average load. But to that NIC it shows a new path, and is
-    /// only remembered. A scheme starts its average afresh at the second change of path in a row, so this makes the first.
-    pub(super) fn forget_old_telemetry(&mut self, now: Picos, net: &Network<'_>) {
-        let is_old = self.hop_at > 0 && self.hop_at + self.path.base_rtt.as_picos() < now;
-        if !is_old || self.in_flight > 0 || matches!(net.fabric.scheme, AnyScheme::Plugin(_)) {
-            return;
+    /// Follows the QP from its `old` links after the first to `new` ones.
+    pub(super) fn change_links(&mut self, old: &[LinkId], new: &[LinkId]) {
+        if let Some(acking) = &mut self.acking {
+            acking.probe.change_links(old, new);
         }
-        let (at, rate) = (time(self.hop_at), self.path.line_rate);
-        let hop = Hop { at, sent: Bytes(self.hop_sent), queued: Bytes::ZERO, rate };
-        let telemetry = Telemetry::new(TELEMETRY_PATH - 1, 0, &[hop]);
-        let ack = Ack {
-            acked: Bytes(self.acked),
-            newly_acked: Bytes::ZERO,
-            sent: Bytes(self.acked),
-            in_flight: Bytes::ZERO,
-            coalesced: 0,
-            is_marked: false,
-            rtt: self.path.base_rtt,
-            host_time: Duration::ZERO,
-            hops: 1,
-            telemetry: Some(&telemetry),
-        };
-        self.signal(self.clock, CcEvent::Ack(&ack), net);
     }
 
     /// Returns whether the rate or the window holds the QP to about half its line rate or less.
@@ -317,42 +380,39 @@ impl Control {
             || (self.reads_acks && self.limits.window <= slow.bytes_in(self.path.base_rtt))
     }
 
-    /// Sends an RTT probe, if the scheme has asked for one. `rtt` returns how long its answer takes.
+    /// Tells the scheme of `bytes` that have left `at` that time, and sends an RTT probe if it asks for one.
     #[inline]
-    fn probe_if_asked(&mut self, rtt: impl FnOnce() -> Picos) {
-        if self.state.take_rtt_request() {
-            let rtt = rtt();
-            let answer = (self.clock + rtt, rtt);
-            match self.rtt_answer.0 {
-                NEVER => self.rtt_answer = answer,
-                _ => self.later_rtt_answers.push(answer),
-            }
+    fn report_sent(
+        &mut self,
+        (at, bytes): (Picos, u64),
+        rtt: impl Fn() -> Picos,
+        net: &Network<'_>,
+    ) {
+        self.work(Sent(at, self.in_window(bytes, net)), net);
+        let Some(engaged) = &mut self.engaged else { return };
+        if engaged.state.take_rtt_request() {
+            let (answers, rtt) = (&mut engaged.probing.get_or_insert_default().answers, rtt());
+            answers.push_back((self.clock + rtt, rtt));
+            self.next_change = self.next_change.min(answers[0].0);
         }
     }
 
     pub fn has_had_cnps(&self) -> bool {
-        self.next_cnp > 0
-    }
-
-    pub(super) fn awaits_feedback(&self) -> bool {
-        !self.cnps.is_empty() || !self.acks.is_empty()
+        self.has_had_cnps
     }
 
     /// Returns when the limits or the bytes in flight may next change.
     #[inline]
     pub(super) fn next_change(&self) -> Picos {
-        let (cnp, ack) = (self.cnps.front().copied(), self.acks.front().map(|it| it.from));
-        picos(self.limits.next_tick)
-            .min(cnp.unwrap_or(NEVER))
-            .min(ack.unwrap_or(NEVER))
-            .min(self.rtt_answer.0)
+        self.next_change
     }
 
     /// Returns how many bytes the congestion window lets the QP send before the time `until`.
     #[inline]
     pub(super) fn room(&self, until: Picos, net: &Network<'_>) -> f64 {
         let mut in_flight = self.in_flight as i64 as f64;
-        for acks in self.acks.iter().take_while(|it| it.from < until) {
+        let under_way = self.acking.iter().flat_map(|it| it.under_way.iter());
+        for acks in under_way.take_while(|it| it.from < until) {
             let share =
                 (until - acks.from) as i64 as f64 / (acks.until - acks.from).max(1) as i64 as f64;
             in_flight -= acks.bytes as i64 as f64 * share.min(1.0);
@@ -376,30 +436,27 @@ impl Control {
         if self.reads_acks {
             self.in_flight += bytes;
         }
+        if self.ignores_sent && self.next_change > middle.max(self.clock) {
+            self.clock = self.clock.max(middle);
+            return;
+        }
         if !net.plugin_defines(Handler::Sent) {
-            self.signal(middle, CcEvent::Sent(self.in_window(bytes, net)), net);
-            return self.probe_if_asked(rtt);
+            return self.report_sent((middle, bytes), rtt, net);
         }
         // The built-in schemes count only bytes, but a law may count its calls and time them.
-        self.unreported += bytes;
-        while self.unreported >= self.packet_of_each(net) || (is_last && self.unreported > 0) {
-            let packet = self.unreported.min(self.packet_of_each(net));
-            self.unreported -= packet;
-            let later = (times.1 - times.0) as f64 * self.unreported as f64 / bytes as f64;
-            self.signal(times.1 - later as u64, CcEvent::Sent(self.in_window(packet, net)), net);
-            self.probe_if_asked(&rtt);
+        let mut unreported = self.engaged(net).probing.get_or_insert_default().unreported + bytes;
+        while unreported >= self.packet_of_each(net) || (is_last && unreported > 0) {
+            let packet = unreported.min(self.packet_of_each(net));
+            unreported -= packet;
+            let later = (times.1 - times.0) as f64 * unreported as f64 / bytes as f64;
+            self.report_sent((times.1 - later as u64, packet), &rtt, net);
         }
+        self.engaged(net).probing.get_or_insert_default().unreported = unreported;
     }
 
-    pub(super) fn expect_acks(&mut self, mut acks: Acks) {
-        if let Some(last) = self.acks.back() {
-            acks.from = acks.from.max(last.from);
-            acks.until = acks.until.max(last.until);
-        } else {
-            // The ring buffer starts again at its first slot.
-            self.acks.clear();
-        }
-        self.acks.push_back(acks);
+    #[inline]
+    pub(super) fn expect_acks(&mut self, acks: Acks) {
+        self.next_change = self.next_change.min(self.acking().expect(acks));
     }
 
     /// Draws the marks of so many `packets`, and sends the CNPs that a receiver would. The CNP for the
@@ -420,15 +477,19 @@ impl Control {
         if draw < 1.0 - f64::from(marking) * packets as f64 {
             return;
         }
+        let cnps = &mut self.engaged(net).cnps;
         for at in (0..packets).map(|packet| from + gap * packet) {
-            if at + memory >= self.next_cnp {
+            if at + memory >= cnps.next {
                 chance *= unmarked;
                 if chance <= draw {
-                    self.cnps.push_back(at.max(self.next_cnp));
-                    self.next_cnp = at.max(self.next_cnp) + interval;
+                    cnps.under_way.push_back(at.max(cnps.next));
+                    cnps.next = at.max(cnps.next) + interval;
                     (draw, chance) = (random.unit(), 1.0);
                 }
             }
+        }
+        if let Some(&first) = cnps.under_way.front() {
+            (self.next_change, self.has_had_cnps) = (self.next_change.min(first), true);
         }
     }
 

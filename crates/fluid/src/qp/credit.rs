@@ -87,7 +87,7 @@ impl Credit {
             self.coming -= amount;
             self.balance += amount;
             let mut up_to = control.in_window(control.in_flight + self.balance, cx.net);
-            up_to.0 += control.acked;
+            up_to += control.acked();
             control.signal(at, CcEvent::Grant(up_to), cx.net);
         }
     }

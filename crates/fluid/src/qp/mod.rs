@@ -3,11 +3,13 @@
 //! The sender's thread keeps all of a QP's state, including the bytes that wait in switches (`transit`) and
 //! what the receiver knows (`recovery`, `credit`). Offsets count bytes on the wire.
 
+mod acks;
 mod arrival;
 mod backlog;
 mod bit_errors;
 mod control;
 mod credit;
+mod fifo;
 mod interleaving;
 pub(crate) mod lag;
 mod next;
@@ -32,7 +34,7 @@ use fabric_model::workload::ReadyMessage;
 use serde::{Deserialize, Serialize};
 
 use crate::board::LinkId;
-use crate::clock::{NEVER, Picos, Step};
+use crate::clock::{NEVER, Picos};
 use crate::completions::{Completion, Completions};
 use crate::context::Context;
 use crate::groups;
@@ -45,7 +47,6 @@ use credit::Credit;
 use next::Next;
 use pacer::Pacer;
 pub(crate) use pacer::{Allowance, Turns};
-use probe::Probe;
 use recovery::Recovery;
 use rerouting::Outage;
 use ring_latency::RingLatency;
@@ -113,7 +114,6 @@ pub(crate) struct Qp {
     /// How many faults had begun or ended when `route` was found.
     pub epoch: u32,
     ring: RingLatency,
-    probe: Probe,
     pub tally: Tally,
     pub outage: Option<Box<Outage>>,
     pub priority: Priority,
@@ -224,7 +224,6 @@ impl Qp {
             transit: Transit::default(),
             recovery: None,
             credit: fabric.needs.granting.map(|_| Box::default()),
-            probe: Probe::default(),
             outage: None,
             address,
             priority,
@@ -319,13 +318,7 @@ impl Qp {
     /// Returns the scheme's state, its limits and the bytes that it knows to be acknowledged, with the feedback that has
     /// arrived by `now`. The QP itself takes that in only when it next sends.
     pub fn control_at(&self, now: Picos, net: &Network<'_>) -> (AnyState, SendLimits, Bytes) {
-        let mut control = self.control.clone();
-        if control.awaits_feedback() {
-            control.catch_up(Step::around(now - 1, net.step), &mut self.random.clone(), net);
-        }
-        control.answer_probes_by(now, net);
-        control.forget_old_telemetry(now, net);
-        (control.state, control.limits, Bytes(control.acked))
+        self.control.clone().hand_over(now, self.random.clone(), net)
     }
 
     /// Removes the oldest message, which has ended.

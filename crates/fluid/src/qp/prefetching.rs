@@ -48,7 +48,6 @@ impl Qp {
             prefetch_if_any(self.messages.get(self.sending as usize));
             prefetch_if_any(self.messages.get(self.sending as usize + 1));
         }
-        self.control.prefetch_state();
         self.transit.prefetch();
         if cx.net.fabric.needs.telemetry {
             self.route.data.iter().for_each(|&link| prefetch(&cx.board.link(link).capacity));
@@ -56,7 +55,7 @@ impl Qp {
         if self.meets_congestion {
             self.prefetch_queues(cx);
         }
-        self.control.prefetch_first_feedback();
+        self.control.prefetch_for_sending(&cx.step);
     }
 
     /// Starts loading the congested queues of the route, and what decides whether they pause the links before them.
@@ -81,10 +80,9 @@ impl Qp {
             prefetch(&self.ring);
         }
         if self.reads_acks || self.meets_congestion {
-            self.control.prefetch_last_feedback();
+            self.control.prefetch_for_arrival(cx.net);
         }
         if cx.net.fabric.needs.telemetry {
-            prefetch(&self.probe);
             for &link in self.route.data.iter().skip(1) {
                 prefetch(cx.board.link(link));
             }

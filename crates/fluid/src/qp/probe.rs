@@ -16,7 +16,7 @@ pub(super) struct Probe {
     /// Under PINT, the moving average of each link's utilisation. Its port knows only the steps in which it was served.
     ///
     /// A packet carries the highest average. The average of the highest would be higher, if links are busy in turn.
-    averages: Vec<f32>,
+    averages: Box<[f32]>,
 }
 
 fn of_place<T: Copy>(readings: &[T], place: Option<usize>) -> Option<T> {
@@ -32,14 +32,15 @@ impl Probe {
             (self.sent, self.averages) = (
                 places.clone().map(|it| of_place(&self.sent, it).unwrap_or(u64::MAX)).collect(),
                 match self.averages.is_empty() {
-                    true => Vec::new(),
+                    true => Box::default(),
                     false => places.map(|it| of_place(&self.averages, it).unwrap_or(0.0)).collect(),
                 },
             );
         }
     }
 
-    /// Returns the load of the busiest of these `links`, for a QP with this `base_rtt` and `stride`.
+    /// Returns the load of the busiest of these `links`, for a QP with this `base_rtt` and `stride`. Under PINT it returns
+    /// that load's code instead.
     pub fn read(
         &mut self,
         links: &[LinkId],
@@ -47,7 +48,7 @@ impl Probe {
         (base_rtt, is_round, stride): (f32, bool, u8),
         random: &mut Random,
         cx: &Context<'_>,
-    ) -> HopLoad {
+    ) -> (HopLoad, u16) {
         let step = cx.step.number;
         if self.sent.is_empty() {
             let meters = links.iter().map(|&link| &cx.board.link(link).load);
@@ -57,8 +58,9 @@ impl Probe {
         }
         let steps = (step - std::mem::replace(&mut self.step, step)) as i64 as f32;
         let (pint, has_had_break) = (cx.net.fabric.needs.pint, steps > f32::from(stride));
-        if pint.is_some() {
-            self.averages.resize(links.len(), 0.0);
+        if pint.is_some() && self.averages.len() != links.len() {
+            let known = self.averages.iter().copied().chain(std::iter::repeat(0.0));
+            self.averages = known.take(links.len()).collect();
         }
         let (mut busiest, mut highest) = (None, 0.0);
         for (hop, (&link, earlier)) in links.iter().zip(&mut self.sent).enumerate() {
@@ -88,10 +90,9 @@ impl Probe {
             }
         }
         if let Some(encoding) = pint {
-            let pint_code = encoding.encode(highest.into(), random.unit());
-            return HopLoad { pint_code, ..HopLoad::default() };
+            return (HopLoad::default(), encoding.encode(highest.into(), random.unit()));
         }
-        let Some((link, since_last, drain_times)) = busiest else { return HopLoad::default() };
+        let Some((link, since_last, drain_times)) = busiest else { return Default::default() };
         let cell = cx.board.link(link);
         let recent = match has_had_break {
             true if drain_times[1] > 0.0 && cell.was_served(&cx.step) => 1.0,
@@ -100,7 +101,7 @@ impl Probe {
         };
         let [utilisation_before, utilisation] =
             [since_last, recent].map(|it| with_acks(it, link, cx));
-        HopLoad { utilisation_before, utilisation, drain_times, pint_code: 0 }
+        (HopLoad { utilisation_before, utilisation, drain_times }, 0)
     }
 }
 

@@ -109,7 +109,7 @@ impl Qp {
                 self.rewind(lost);
             }
             let [old, new] = [&self.route, &route].map(|it| it.data.get(1..).unwrap_or_default());
-            self.probe.change_links(old, new);
+            self.control.change_links(old, new);
         }
         self.route = route;
         self.follow_bit_errors(cx);

@@ -163,7 +163,8 @@ impl Qp {
         let (bytes, is_last) = (self.sent_in_step, self.sent == self.end);
         if cx.net.fabric.needs.telemetry {
             let goes_on = !is_last && self.stride == 1;
-            self.control.last_sending = Sending { from, until, bytes: bytes as f32, goes_on };
+            self.control.acking().last_sending =
+                Sending { from, until, bytes: bytes as f32, goes_on };
         }
         let rtt = || {
             let waits =

@@ -17,7 +17,6 @@ pub(super) struct HopLoad {
     pub utilisation: f32,
     /// How long the link needs for its queue at the start and at the end, in picoseconds.
     pub drain_times: [f32; 2],
-    pub pint_code: u16,
 }
 
 impl HopLoad {

@@ -7,6 +7,7 @@
 //! retransmission.
 
 pub mod conformance;
+mod controller;
 #[cfg(test)]
 mod harness;
 mod path_load;
@@ -19,6 +20,8 @@ use crate::pint::PintEncoding;
 use crate::settings::AckEvery;
 use crate::telemetry::Telemetry;
 use crate::units::{Bytes, Duration, Rate, Time};
+use controller::{BuiltIn, PluggedIn};
+pub use controller::{Controller, Task};
 
 /// A congestion-control algorithm. The fields of the implementing type are its parameters, and
 /// `Default` gives their published values.

@@ -36,7 +36,7 @@ pub(super) struct PathLoad {
     path: u32,
     near: [Sample; NEAR_HOPS],
     /// It takes the place of `near` if there are more hops.
-    far: Vec<Sample>,
+    far: Box<[Sample]>,
 }
 
 impl PathLoad {

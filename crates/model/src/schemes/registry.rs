@@ -14,7 +14,9 @@ macro_rules! register {
         }
 
         /// One QP's congestion-control state, under any scheme.
+        // The tag comes first, so that a small state lies in one cache line with it.
         #[derive(Debug, Clone, serde::Serialize, serde::Deserialize)]
+        #[repr(u8)]
         pub enum AnyState {
             $(#[doc = concat!("See [`", stringify!($module), "`].")]
             $scheme(<$module::$scheme as Scheme>::State),)*
@@ -182,6 +184,23 @@ macro_rules! register {
                 self.react(state, path, now, event).0
             }
 
+            /// Runs a `task` with the controller of the QP that has this `state` and `path`.
+            ///
+            /// # Panics
+            /// If `state` was started by another scheme.
+            #[inline(always)]
+            pub fn run<T: Task>(&self, state: &mut AnyState, path: &Path, task: T) -> T::Output {
+                match (self, state) {
+                    $((Self::$scheme(scheme), AnyState::$scheme(state)) => {
+                        controller::run(scheme, state, path, task)
+                    })*
+                    (Self::Plugin(plugin), AnyState::Plugin(state)) => {
+                        task.run(PluggedIn { plugin, state, path })
+                    }
+                    _ => panic!("the state belongs to another scheme"),
+                }
+            }
+
             /// Does as [`Self::on_event`], and also returns [`Scheme::ignores_sent`].
             #[inline(always)]
             pub(crate) fn react(
@@ -193,17 +212,9 @@ macro_rules! register {
             ) -> (SendLimits, bool) {
                 match (self, state) {
                     $((Self::$scheme(scheme), AnyState::$scheme(state)) => {
-                        match event {
-                            CcEvent::Ack(ack) => scheme.on_ack(state, path, now, ack),
-                            CcEvent::Cnp => scheme.on_cnp(state, path, now),
-                            CcEvent::Grant(up_to) => scheme.on_grant(state, path, now, up_to),
-                            CcEvent::Sent(bytes) => scheme.on_sent(state, path, now, bytes),
-                            CcEvent::Loss => scheme.on_loss(state, path, now),
-                            CcEvent::Trim(trim) => scheme.on_trim(state, path, now, trim),
-                            CcEvent::Tick => scheme.on_tick(state, path, now),
-                            CcEvent::Rtt(rtt) => scheme.on_rtt(state, path, now, rtt),
-                        }
-                        (scheme.send_limits(state, path), scheme.ignores_sent(state))
+                        let mut controller = BuiltIn { scheme, state, path };
+                        controller.on_event(now, event);
+                        (controller.send_limits(), controller.ignores_sent())
                     })*
                     (Self::Plugin(plugin), AnyState::Plugin(state)) => {
                         (plugin.on_event(state, path, now, event), false)

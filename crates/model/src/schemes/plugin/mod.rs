@@ -49,6 +49,11 @@ pub struct State {
 }
 
 impl State {
+    /// Returns the limits that the law has last set.
+    pub(super) fn send_limits(&self) -> SendLimits {
+        self.decision.limits
+    }
+
     /// See [`super::AnyState::take_rtt_request`].
     #[inline]
     pub(super) fn take_rtt_request(&mut self) -> bool {
