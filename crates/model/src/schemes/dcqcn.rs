@@ -7,6 +7,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+use super::powers::power;
 use super::{Ack, EcnDefaults, Needs, Path, Scheme, SendLimits, Tunable, Variables};
 use crate::hardware::{Availability, Evidence, Need, NicFamily};
 use crate::invalid::{Invalid, require, require_fraction, require_positive};
@@ -109,7 +110,7 @@ impl Congestion {
         if periods > self.periods {
             let keep = 1.0 - law.gain;
             let first = keep * self.alpha + if self.was_notified { law.gain } else { 0.0 };
-            self.alpha = first * libm::pow(keep, (periods - self.periods - 1) as f64);
+            self.alpha = first * power(keep, periods - self.periods - 1);
             self.periods = periods;
             self.was_notified = false;
         }

@@ -7,6 +7,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::dcqcn::{count_bytes, halfway, require_increase_period};
+use super::powers::power;
 use super::{EcnDefaults, Needs, Path, Scheme, SendLimits, Tunable, Variables};
 use crate::hardware::Need;
 use crate::invalid::{Invalid, require_fraction, require_positive};
@@ -91,7 +92,7 @@ impl DcqcnPaper {
     fn alpha_at(&self, state: &State, now: Time) -> f64 {
         let quiet = state.last_cnp.map_or(Duration::ZERO, |last| now - last);
         let quiet_periods = quiet.as_picos() / self.alpha_period.as_picos();
-        state.alpha * libm::pow(1.0 - self.gain, quiet_periods as f64)
+        state.alpha * power(1.0 - self.gain, quiet_periods)
     }
 
     fn increase(&self, state: &mut State, path: &Path) {

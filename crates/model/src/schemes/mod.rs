@@ -12,6 +12,7 @@ mod controller;
 mod harness;
 mod path_load;
 pub mod plugin;
+mod powers;
 mod registry;
 
 use crate::hardware::Need;
