@@ -25,6 +25,21 @@ const ACKS_IN_A_ROUND: u64 = 2;
 /// No switch computes this hash of a path, so a NIC that takes a QP over sees its path change.
 const TELEMETRY_PATH: u32 = u32::MAX;
 
+/// Divides a `number` below 2⁵⁹ by a `count` of ACKs. It multiplies by the reciprocal, which is exact for these, and quicker.
+#[inline(always)]
+fn divide(number: u64, count: u64) -> u64 {
+    const RECIPROCALS: [u64; MAX_ACKS_IN_A_STEP as usize] = {
+        let (mut all, mut index) = ([0; _], 0);
+        while index < all.len() {
+            all[index] = (1_u64 << 63).div_ceil(index as u64 + 1);
+            index += 1;
+        }
+        all
+    };
+    let reciprocal = RECIPROCALS[((count - 1) % MAX_ACKS_IN_A_STEP) as usize];
+    ((u128::from(number * 2) * u128::from(reciprocal)) >> 64) as u64
+}
+
 /// The ACKs for the bytes that arrived in one step.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Acks {
@@ -132,11 +147,11 @@ impl Acking {
         let (mut left, rate) = (acks.bytes, control.path.line_rate);
         let mut telemetry = Telemetry::default();
         (telemetry.path, telemetry.pint_code) = (TELEMETRY_PATH, acks.pint_code);
-        for remaining in (1..=count).rev() {
-            let bytes = if remaining == 1 { left } else { left / remaining };
+        for later in (0..count).rev() {
+            let bytes = divide(left, later + 1);
             left -= bytes;
             control.in_flight = control.in_flight.saturating_sub(bytes);
-            let before_last = |length: Picos| length * (remaining - 1) / count;
+            let before_last = |length: Picos| divide(length * later, count);
             let mut at = (acks.until - before_last(acks.until - acks.from)).min(latest - 1);
             let mut in_flight = control.in_flight;
             if needs.telemetry {
@@ -144,7 +159,7 @@ impl Acking {
                 let further = self.last_sending.further_bytes(stamp, latest, net.step);
                 in_flight = in_flight.saturating_add_signed(further as i64);
                 if needs.pint.is_none() {
-                    let load = acks.busiest.in_ack(count + 1 - remaining, count);
+                    let load = acks.busiest.in_ack(count - later, count);
                     telemetry.set_only_hop(self.one_hop(stamp, load, rate));
                 }
                 if is_plugin {
@@ -173,10 +188,10 @@ impl Acking {
     #[inline(always)]
     fn one_hop(&mut self, stamp: Picos, (utilisation, drain_time): (f32, f32), rate: Rate) -> Hop {
         let at = stamp.max(self.hop_at + 1);
-        let per_pico = rate.as_bps() / 8e12;
-        self.hop_sent += (f64::from(utilisation) * per_pico * (at - self.hop_at) as f64) as u64;
+        let (per_pico, elapsed) = (rate.as_bps() / 8e12, (at - self.hop_at) as i64 as f64);
+        self.hop_sent += (f64::from(utilisation) * per_pico * elapsed) as i64 as u64;
         self.hop_at = at;
-        let queued = Bytes((f64::from(drain_time) * per_pico) as u64);
+        let queued = Bytes((f64::from(drain_time) * per_pico) as i64 as u64);
         Hop { at: time(at), sent: Bytes(self.hop_sent), queued, rate }
     }
 
@@ -205,5 +220,20 @@ impl Acking {
             telemetry: Some(&telemetry),
         };
         control.signal(0, CcEvent::Ack(&ack), net);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dividing_by_a_count_of_acks_is_exact() {
+        let numbers =
+            (0..=59).flat_map(|bits| (1..40).map(move |less| (1_u64 << bits).saturating_sub(less)));
+        for number in numbers {
+            (1..=MAX_ACKS_IN_A_STEP)
+                .for_each(|count| assert_eq!(divide(number, count), number / count));
+        }
     }
 }

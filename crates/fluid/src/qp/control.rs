@@ -500,7 +500,7 @@ impl Control {
         Bytes(if net.window_share == 1.0 {
             bytes
         } else {
-            (bytes as f64 * net.window_share) as u64
+            (bytes as i64 as f64 * net.window_share) as i64 as u64
         })
     }
 

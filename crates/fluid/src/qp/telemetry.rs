@@ -21,10 +21,11 @@ pub(super) struct HopLoad {
 
 impl HopLoad {
     /// Returns the utilisation and the drain time that one of `count` ACKs shows. The first has the `number` 1.
+    #[inline(always)]
     pub fn in_ack(&self, number: u64, count: u64) -> (f32, f32) {
         let [first, last] = self.drain_times;
         let utilisation = if number == 1 { self.utilisation_before } else { self.utilisation };
-        (utilisation, first + (last - first) * number as f32 / count as f32)
+        (utilisation, first + (last - first) * f32::from(number as u8) / f32::from(count as u8))
     }
 }
 
@@ -41,15 +42,16 @@ pub(super) struct Sending {
 impl Sending {
     /// Returns how many more bytes than all so far the QP has sent `at` that time, which is negative before their end. A QP
     /// that has sent in the `step` before the one that ends at `latest` is expected to keep its rate.
+    #[inline(always)]
     pub fn further_bytes(&self, at: Picos, latest: Picos, step: Picos) -> f32 {
         let length = self.until - self.from;
         if length > step {
             // All ACKs of a lane's [round](crate::round) have one reading, for which a scheme must not cut more than once.
             0.0
         } else if at < self.until {
-            -self.bytes * ((self.until - at) as f32 / length.max(1) as f32).min(1.0)
+            -self.bytes * ((self.until - at) as i64 as f32 / length.max(1) as i64 as f32).min(1.0)
         } else if self.goes_on && self.until + 2 * step > latest {
-            self.bytes * (at - self.until).min(step) as f32 / step as f32
+            self.bytes * (at - self.until).min(step) as i64 as f32 / step as i64 as f32
         } else {
             0.0
         }

@@ -105,6 +105,7 @@ struct Congestion {
 }
 
 impl Congestion {
+    #[inline]
     fn catch_up(&mut self, now: Time, law: &Dcqcn) {
         let periods = (now - self.since).as_picos() / law.alpha_period.as_picos();
         if periods > self.periods {
@@ -118,6 +119,7 @@ impl Congestion {
 }
 
 impl Dcqcn {
+    #[inline]
     fn cut(&self, state: &mut State, path: &Path, now: Time) {
         let congestion = state.congestion.as_mut().expect("a cut follows a CNP");
         congestion.catch_up(now, self);
@@ -246,6 +248,7 @@ impl Scheme for Dcqcn {
         }
     }
 
+    #[inline]
     fn on_cnp(&self, state: &mut State, path: &Path, now: Time) {
         let since = if let Some(congestion) = &mut state.congestion {
             congestion.catch_up(now, self);
@@ -265,6 +268,7 @@ impl Scheme for Dcqcn {
         state.cut_at = since + next_check.elapsed();
     }
 
+    #[inline]
     fn on_sent(&self, state: &mut State, path: &Path, _: Time, bytes: Bytes) {
         if !self.ignores_sent(state) {
             let counter = &mut state.sent_since_increase;
@@ -274,10 +278,12 @@ impl Scheme for Dcqcn {
         }
     }
 
+    #[inline]
     fn ignores_sent(&self, state: &State) -> bool {
         state.increase_at == Time::NEVER || self.increase_bytes == Bytes::ZERO
     }
 
+    #[inline]
     fn on_tick(&self, state: &mut State, path: &Path, now: Time) {
         if now == state.cut_at {
             self.cut(state, path, now);
@@ -287,6 +293,7 @@ impl Scheme for Dcqcn {
         }
     }
 
+    #[inline]
     fn send_limits(&self, state: &State, _: &Path) -> SendLimits {
         SendLimits {
             next_tick: state.cut_at.min(state.increase_at),

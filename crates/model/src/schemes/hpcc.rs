@@ -141,6 +141,7 @@ impl Scheme for Hpcc {
         State { window: Window::new(path), utilisation: PathLoad::full() }
     }
 
+    #[inline(always)]
     fn on_ack(&self, state: &mut State, path: &Path, _: Time, ack: &Ack<'_>) {
         let Some(telemetry) = ack.telemetry else { return };
         if state.utilisation.is_new_path(telemetry) {
@@ -165,6 +166,7 @@ impl Scheme for Hpcc {
         true
     }
 
+    #[inline]
     fn send_limits(&self, state: &State, path: &Path) -> SendLimits {
         SendLimits::windowed(state.window.rate, path)
     }

@@ -215,12 +215,14 @@ pub struct SendLimits {
 
 impl SendLimits {
     /// Returns limits with this pacing rate and no congestion window.
+    #[inline]
     pub fn paced(rate: Rate) -> Self {
         Self { rate, window: f64::INFINITY, up_to: Bytes(u64::MAX), next_tick: Time::NEVER }
     }
 
     /// Returns limits with this pacing rate, and a congestion window of what that rate sends in one
     /// base RTT.
+    #[inline]
     pub fn windowed(rate: Rate, path: &Path) -> Self {
         Self { window: rate.bytes_in(path.base_rtt), ..Self::paced(rate) }
     }

@@ -120,6 +120,7 @@ struct Feedback {
 
 impl Nscc {
     /// QPs that share a queue aim for one delay, or those with short paths would yield to the others.
+    #[inline]
     fn target(&self, path: &Path) -> Duration {
         match self.target_delay {
             Some(target) => target,
@@ -128,10 +129,12 @@ impl Nscc {
         }
     }
 
+    #[inline]
     fn max_window(&self, state: &State, path: &Path) -> f64 {
         self.max_window_bdps * slower_rate(path).bytes_in(state.min_rtt)
     }
 
+    #[inline]
     fn set_window(&self, state: &mut State, path: &Path, window: f64) {
         let floor = self.min_window_packets * path.packet.as_f64();
         state.window = window.min(self.max_window(state, path)).max(floor);
@@ -139,6 +142,7 @@ impl Nscc {
 
     /// Quick adaptation: under heavy congestion, sets the congestion window to the bytes delivered
     /// in the last period. Returns true if the feedback needs no further handling.
+    #[inline]
     fn adapt_quickly(
         &self,
         state: &mut State,
@@ -157,6 +161,7 @@ impl Nscc {
     }
 
     /// Ends the period of quick adaptation if it is over. Returns whether that set the window.
+    #[inline]
     fn end_period_if_due(
         &self,
         state: &mut State,
@@ -182,11 +187,13 @@ impl Nscc {
         adapts
     }
 
+    #[inline]
     fn average_in(&self, state: &mut State, sample: Duration) {
         state.average_delay =
             state.average_delay.scaled(1.0 - self.delay_weight) + sample.scaled(self.delay_weight);
     }
 
+    #[inline]
     fn increase_under_target(&self, state: &mut State, path: &Path, delay: Duration, acked: Bytes) {
         let is_undelayed = delay < self.fast_below;
         state.undelayed = if is_undelayed { state.undelayed + acked } else { Bytes::ZERO };
@@ -201,6 +208,7 @@ impl Nscc {
         }
     }
 
+    #[inline]
     fn decrease(&self, state: &mut State, path: &Path, now: Time) {
         state.is_increasing_fast = false;
         state.undelayed = Bytes::ZERO;
@@ -212,6 +220,7 @@ impl Nscc {
         }
     }
 
+    #[inline]
     fn apply_saved(&self, state: &mut State, path: &Path, now: Time) {
         let is_due = now >= state.next_steady_gain;
         if !is_due && state.acked_since_adjusting <= path.packet * self.adjust_after_packets.into()
@@ -231,16 +240,19 @@ impl Nscc {
 
 /// Returns the rate from which the bandwidth-delay product (BDP) follows. A QP can use no more than
 /// the slower of its two ends, so all senders that are as fast as their receiver get the same gains.
+#[inline]
 fn slower_rate(path: &Path) -> Rate {
     path.line_rate.within(Rate::default(), path.receiver_rate)
 }
 
 /// Returns the QP's bandwidth-delay product, divided by that of the reference fabric.
+#[inline]
 fn scale(path: &Path) -> f64 {
     slower_rate(path).bytes_in(path.network_rtt) / Rate::REFERENCE.bytes_in(REFERENCE_RTT)
 }
 
 /// Converts a gain from packets on the reference fabric to bytes on this one.
+#[inline]
 fn scaled_packets(packets: f64, path: &Path) -> f64 {
     packets * path.packet.as_f64() * scale(path)
 }
@@ -301,6 +313,7 @@ impl Scheme for Nscc {
         state
     }
 
+    #[inline(always)]
     fn on_ack(&self, state: &mut State, path: &Path, now: Time, ack: &Ack<'_>) {
         state.min_rtt = state.min_rtt.min(ack.rtt);
         let (delay, target) = (ack.rtt - state.min_rtt, self.target(path));
@@ -358,6 +371,7 @@ impl Scheme for Nscc {
         true
     }
 
+    #[inline]
     fn send_limits(&self, state: &State, path: &Path) -> SendLimits {
         // NSCC sends only a packet that fits in the window whole.
         let window = state.window - path.packet.as_f64() + 1.0;

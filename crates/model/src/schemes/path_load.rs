@@ -80,6 +80,7 @@ impl PathLoad {
     /// next one gives a load. But with flowlets, each packet of a slow QP may take a new path, and
     /// the QP would keep its rate for ever. So from the second change in a row, this returns the
     /// load that `measure` finds in that one ACK.
+    #[cold]
     pub fn change_path(
         &mut self,
         telemetry: &Telemetry,
