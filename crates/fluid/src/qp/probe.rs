@@ -1,11 +1,13 @@
 //! Reads in-band telemetry off the links of a QP's route.
 
+use std::hint::select_unpredictable;
+
 use fabric_model::random::Random;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::telemetry::HopLoad;
-use crate::board::LinkId;
+use crate::board::{LinkCell, LinkId};
 use crate::context::Context;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -51,62 +53,98 @@ impl Probe {
     ) -> (HopLoad, u16) {
         let step = cx.step.number;
         if self.sent.is_empty() {
-            let meters = links.iter().map(|&link| &cx.board.link(link).load);
-            self.sent =
-                meters.map(|it| it.up_to(&cx.step).saturating_sub(it.in_step(&cx.step))).collect();
-            self.step = step - 1;
+            self.begin(links, cx);
         }
         let steps = (step - std::mem::replace(&mut self.step, step)) as i64 as f32;
-        let (pint, has_had_break) = (cx.net.fabric.needs.pint, steps > f32::from(stride));
-        if pint.is_some() && self.averages.len() != links.len() {
-            let known = self.averages.iter().copied().chain(std::iter::repeat(0.0));
-            self.averages = known.take(links.len()).collect();
-        }
-        let (mut busiest, mut highest) = (None, 0.0);
-        for (hop, (&link, earlier)) in links.iter().zip(&mut self.sent).enumerate() {
-            let cell = cx.board.link(link);
-            let total = cell.load.up_to(&cx.step);
-            let since_last = total.saturating_sub(std::mem::replace(earlier, total));
-            let (sent, over) =
-                if is_round { (cell.load.in_step(&cx.step), 1.0) } else { (since_last, steps) };
-            let utilisation = (sent as i64 as f32 / (cell.capacity as i64 as f32 * over)).min(1.0);
-            let (queue, mut drain_times) = (cx.board.queue(link, class), [0.0; 2]);
-            let load = if let Some(average) = self.averages.get_mut(hop) {
-                let period = cx.net.fabric.base_rtt.as_picos() as f32;
-                let weight = (steps * cx.step.length as f32 / period).min(1.0);
-                *average += weight * (with_acks(utilisation, link, cx) - *average);
-                let [when_served, of_queue] = queue.port_load.now(cx);
-                when_served.max(*average) + of_queue
-            } else {
-                if cell.was_served(&cx.step) {
-                    drain_times = queue.shown.drain_times(base_rtt, cx);
-                }
-                let least = cell.random_queue.drain_time(utilisation, cell.capacity, cx);
-                drain_times = drain_times.map(|it| it.max(least));
-                utilisation + drain_times[1] / base_rtt
-            };
-            if load > highest {
-                (busiest, highest) = (Some((link, utilisation, drain_times)), load);
-            }
-        }
-        if let Some(encoding) = pint {
+        if let Some(encoding) = cx.net.fabric.needs.pint {
+            let highest = self.highest_average(links, class, (steps, is_round), cx);
             return (HopLoad::default(), encoding.encode(highest.into(), random.unit()));
         }
-        let Some((link, since_last, drain_times)) = busiest else { return Default::default() };
+        // Loads are not negative, so their bits have their order. Of equal loads, the first counts.
+        let (mut highest, mut busiest) = (0, (0, 0.0, [0.0; 2]));
+        for (&link, earlier) in links.iter().zip(&mut self.sent) {
+            let cell = cx.board.link(link);
+            let utilisation = utilisation(cell, earlier, (steps, is_round), cx);
+            let least = cell.random_queue.drain_time(utilisation, cell.capacity, cx);
+            let mut drain_times = [0_f32.max(least); 2];
+            if cell.was_served(&cx.step) {
+                let shown = cx.board.queue(link, class).shown.drain_times(base_rtt, cx);
+                drain_times = shown.map(|it| it.max(least));
+            }
+            let load = (utilisation + drain_times[1] / base_rtt).to_bits();
+            busiest =
+                select_unpredictable(load > highest, (link, utilisation, drain_times), busiest);
+            highest = highest.max(load);
+        }
+        if highest == 0 {
+            return Default::default();
+        }
+        let ((link, since_last, drain_times), has_had_break) = (busiest, steps > f32::from(stride));
         let cell = cx.board.link(link);
         let recent = match has_had_break {
             true if drain_times[1] > 0.0 && cell.was_served(&cx.step) => 1.0,
             true => cell.load.in_step(&cx.step) as f32 / cell.capacity as f32,
             false => since_last,
         };
+        let of_acks = share_of_acks(link, cx);
         let [utilisation_before, utilisation] =
-            [since_last, recent].map(|it| with_acks(it, link, cx));
+            [since_last, recent].map(|it| (it + of_acks).min(1.0));
         (HopLoad { utilisation_before, utilisation, drain_times }, 0)
+    }
+
+    /// Takes the readings that the step before this one would have had.
+    #[cold]
+    fn begin(&mut self, links: &[LinkId], cx: &Context<'_>) {
+        let meters = links.iter().map(|&link| &cx.board.link(link).load);
+        self.sent =
+            meters.map(|it| it.up_to(&cx.step).saturating_sub(it.in_step(&cx.step))).collect();
+        self.step = cx.step.number - 1;
+    }
+
+    /// Returns the highest load of these `links` under PINT. The last reading was so many `steps` ago.
+    #[inline(never)]
+    fn highest_average(
+        &mut self,
+        links: &[LinkId],
+        class: u8,
+        (steps, is_round): (f32, bool),
+        cx: &Context<'_>,
+    ) -> f32 {
+        if self.averages.len() != links.len() {
+            let known = self.averages.iter().copied().chain(std::iter::repeat(0.0));
+            self.averages = known.take(links.len()).collect();
+        }
+        let period = cx.net.fabric.base_rtt.as_picos() as f32;
+        let (weight, mut highest) = ((steps * cx.step.length as f32 / period).min(1.0), 0_f32);
+        for ((&link, earlier), average) in links.iter().zip(&mut self.sent).zip(&mut self.averages)
+        {
+            let of_data = utilisation(cx.board.link(link), earlier, (steps, is_round), cx);
+            *average += weight * ((of_data + share_of_acks(link, cx)).min(1.0) - *average);
+            let [when_served, of_queue] = cx.board.queue(link, class).port_load.now(cx);
+            highest = highest.max(when_served.max(*average) + of_queue);
+        }
+        highest
     }
 }
 
-/// Adds the share of a `link` that ACKs take to the `utilisation` by its data.
+/// Returns the share of a link that data has taken in the `steps` since its `earlier` reading, and renews that. A round
+/// counts only this step.
+#[inline(always)]
+fn utilisation(
+    cell: &LinkCell,
+    earlier: &mut u64,
+    (steps, is_round): (f32, bool),
+    cx: &Context<'_>,
+) -> f32 {
+    let total = cell.load.up_to(&cx.step);
+    let since_last = total.saturating_sub(std::mem::replace(earlier, total));
+    let (sent, over) =
+        if is_round { (cell.load.in_step(&cx.step), 1.0) } else { (since_last, steps) };
+    (sent as i64 as f32 / (cell.capacity as i64 as f32 * over)).min(1.0)
+}
+
+/// Returns the share of a `link` that ACKs take.
 #[inline]
-fn with_acks(utilisation: f32, link: LinkId, cx: &Context<'_>) -> f32 {
-    (utilisation + cx.acks_on(link) as f32 / cx.board.link(link).capacity as f32).min(1.0)
+fn share_of_acks(link: LinkId, cx: &Context<'_>) -> f32 {
+    cx.acks_on(link) as f32 / cx.board.link(link).capacity as i64 as f32
 }
