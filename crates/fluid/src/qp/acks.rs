@@ -76,10 +76,12 @@ impl Acks {
     }
 }
 
-/// What a QP keeps if its scheme reads ACKs. The last cache line is needed only under telemetry, as bytes arrive.
+/// What a QP keeps if its scheme reads ACKs. The first cache line is needed only under telemetry, as bytes arrive, and the
+/// last only while three steps of ACKs are under way.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[repr(C, align(64))]
 pub(super) struct Acking {
+    pub probe: Probe,
     /// The bytes of the congestion window that the scheme knows to be acknowledged.
     pub acked: u64,
     /// The byte counter of the one hop that telemetry shows, which stands for the busiest.
@@ -87,11 +89,10 @@ pub(super) struct Acking {
     hop_at: Picos,
     /// It is kept only under telemetry.
     pub last_sending: Sending,
-    pub under_way: Fifo<Acks, 2>,
-    pub probe: Probe,
+    pub under_way: Fifo<Acks, 3>,
 }
 
-const _: () = assert!(size_of::<Acking>() == 256);
+const _: () = assert!(size_of::<Acking>() == 320);
 
 impl Acking {
     /// Adds `acks` to those under way, which they cannot overtake. Returns when the first of them arrives.

@@ -104,7 +104,7 @@ impl Engaged {
 
 /// A QP's scheme, with the time of its last event.
 pub(super) struct Clocked<C> {
-    controller: C,
+    pub controller: C,
     clock: Picos,
 }
 
@@ -306,7 +306,7 @@ impl Control {
             }
         }
         if let Some(acking) = &self.acking {
-            prefetch_lines(&**acking, 0..3);
+            prefetch_lines(&**acking, 1..4);
         }
     }
 
@@ -317,7 +317,10 @@ impl Control {
             prefetch(&engaged.cnps.next);
         }
         if let Some(acking) = &self.acking {
-            prefetch_lines(&**acking, 0..3 + usize::from(net.fabric.needs.telemetry));
+            prefetch_lines(&**acking, 1..4);
+            if net.fabric.needs.telemetry {
+                prefetch_lines(&acking.probe, 0..1);
+            }
         }
     }
 

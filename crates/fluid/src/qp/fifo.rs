@@ -8,9 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 #[derive(Debug, Clone)]
 #[repr(C)]
 pub(super) struct Fifo<T, const N: usize> {
-    /// The index in `inline` of the first item.
-    head: u32,
-    len: u32,
+    len: usize,
     #[expect(clippy::box_collection, reason = "it is rare, and must take little room")]
     later: Option<Box<VecDeque<T>>>,
     inline: [T; N],
@@ -18,22 +16,16 @@ pub(super) struct Fifo<T, const N: usize> {
 
 impl<T: Copy + Default, const N: usize> Default for Fifo<T, N> {
     fn default() -> Self {
-        Self { head: 0, len: 0, later: None, inline: [T::default(); N] }
+        Self { len: 0, later: None, inline: [T::default(); N] }
     }
 }
 
 impl<T: Copy, const N: usize> Fifo<T, N> {
-    /// Returns the index in `inline` of the item at a `place` below `N`.
-    #[inline(always)]
-    fn slot(&self, place: usize) -> usize {
-        (self.head as usize + place) % N
-    }
-
     #[inline(always)]
     fn get(&self, place: usize) -> Option<&T> {
         match place {
-            _ if place >= self.len as usize => None,
-            _ if place < N => Some(&self.inline[self.slot(place)]),
+            _ if place >= self.len => None,
+            _ if place < N => Some(&self.inline[place]),
             _ => self.later.as_ref()?.get(place - N),
         }
     }
@@ -45,7 +37,7 @@ impl<T: Copy, const N: usize> Fifo<T, N> {
 
     #[inline]
     pub fn back(&self) -> Option<&T> {
-        self.get((self.len as usize).wrapping_sub(1))
+        self.get(self.len.wrapping_sub(1))
     }
 
     #[inline]
@@ -55,8 +47,8 @@ impl<T: Copy, const N: usize> Fifo<T, N> {
 
     #[inline]
     pub fn push_back(&mut self, item: T) {
-        match self.len as usize {
-            place if place < N => self.inline[self.slot(place)] = item,
+        match self.len {
+            place if place < N => self.inline[place] = item,
             _ => self.later.get_or_insert_default().push_back(item),
         }
         self.len += 1;
@@ -67,11 +59,13 @@ impl<T: Copy, const N: usize> Fifo<T, N> {
     pub fn pop_front_if(&mut self, is_due: impl FnOnce(&T) -> bool) -> Option<T> {
         let item = *self.front().filter(|it| is_due(it))?;
         self.len -= 1;
-        if self.len as usize >= N {
-            self.inline[self.slot(0)] = self.later.as_mut()?.pop_front()?;
+        // The items move up, so a short queue touches only its first cache lines.
+        for place in (1..N).take_while(|&it| it <= self.len) {
+            self.inline[place - 1] = self.inline[place];
         }
-        // An empty queue starts again at its first slot, which is the likeliest to be in the cache.
-        self.head = if self.len == 0 { 0 } else { self.slot(1) as u32 };
+        if self.len >= N {
+            self.inline[N - 1] = self.later.as_mut()?.pop_front()?;
+        }
         Some(item)
     }
 }
