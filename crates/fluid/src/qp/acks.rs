@@ -1,7 +1,7 @@
 //! The ACKs that are on their way back to a QP, and what each of them tells its scheme.
 
 use fabric_model::random::Random;
-use fabric_model::schemes::{Ack, AnyScheme, CcEvent, Controller};
+use fabric_model::schemes::{Ack, AnyScheme, CcEvent, Controller, Needs};
 use fabric_model::telemetry::{Hop, Telemetry};
 use fabric_model::units::{Bytes, Duration, Rate};
 use serde::{Deserialize, Serialize};
@@ -57,8 +57,7 @@ pub(super) struct Acks {
 impl Acks {
     /// Returns as how many ACKs a scheme gets these, if their stamps can be spread over the time `of_stamps`.
     #[inline(always)]
-    fn count(&self, of_stamps: Picos, packet: u64, net: &Network<'_>) -> u64 {
-        let needs = &net.fabric.needs;
+    fn count(&self, of_stamps: Picos, packet: u64, needs: &Needs, net: &Network<'_>) -> u64 {
         let most = if !needs.telemetry {
             if self.marking > 0.0 && needs.reads_marks_from_acks() { MAX_ACKS_IN_A_STEP } else { 1 }
         } else if net.splits_steps_for_telemetry() {
@@ -72,7 +71,8 @@ impl Acks {
         } else {
             1
         };
-        self.bytes.div_ceil(packet * u64::from(net.fabric.ack_interval)).min(most).max(1)
+        let of_each = packet * u64::from(net.fabric.ack_interval);
+        if self.bytes >= most * of_each { most } else { self.bytes.div_ceil(of_each) }.max(1)
     }
 }
 
@@ -116,66 +116,70 @@ impl Acking {
         net: &Network<'_>,
     ) {
         let is_due = |it: &Acks| it.from.midpoint(it.until) <= step.middle();
-        let mut has_had_first = false;
+        let (needs, mut has_had_first) = (scheme.controller.needs(&net.fabric.needs), false);
         while let Some(&(mut acks)) = self.under_way.front().filter(|it| is_due(it)) {
             // A scheme compares the telemetry of two ACKs, so the first step must have two.
-            has_had_first = net.fabric.needs.telemetry && self.hop_at == 0 && !has_had_first;
+            has_had_first = needs.telemetry && self.hop_at == 0 && !has_had_first;
             if has_had_first {
                 (acks.until, acks.bytes) = (acks.from, 0);
                 acks.busiest.drain_times[1] = acks.busiest.drain_times[0];
             } else {
                 self.under_way.pop_front_if(|_| true);
             }
-            self.acknowledge(acks, (control, scheme), step.until, random, net);
+            self.acknowledge(acks, (control, scheme), (step.until, &needs), random, net);
         }
     }
 
     #[inline(always)]
-    fn acknowledge(
+    fn acknowledge<C: Controller>(
         &mut self,
         acks: Acks,
-        (control, scheme): (&mut Control, &mut Clocked<impl Controller>),
-        latest: Picos,
+        (control, scheme): (&mut Control, &mut Clocked<C>),
+        (latest, needs): (Picos, &Needs),
         random: &mut Random,
         net: &Network<'_>,
     ) {
-        let needs = &net.fabric.needs;
         // Built-in schemes compare a hop's time only with its last. A plug-in may subtract it from the ACK's.
-        let is_plugin = matches!(net.fabric.scheme, AnyScheme::Plugin(_));
-        let last_stamp = if is_plugin { acks.until.min(latest - 1) } else { acks.until };
+        let last_stamp = if C::IS_PLUGIN { acks.until.min(latest - 1) } else { acks.until };
         let of_stamps = last_stamp.saturating_sub(acks.from.max(self.hop_at));
-        let count = acks.count(of_stamps, control.packet_of_each(net), net);
-        let (mut left, rate) = (acks.bytes, control.path.line_rate);
+        let count = acks.count(of_stamps, control.packet_of_each(net), needs, net);
+        let (mut left, mut all_in_flight, rate) =
+            (acks.bytes, control.in_flight, control.path.line_rate);
+        let (in_window, last_sending) = (control.to_window(net), self.last_sending);
         let mut telemetry = Telemetry::default();
         (telemetry.path, telemetry.pint_code) = (TELEMETRY_PATH, acks.pint_code);
         for later in (0..count).rev() {
             let bytes = divide(left, later + 1);
             left -= bytes;
-            control.in_flight = control.in_flight.saturating_sub(bytes);
+            all_in_flight = all_in_flight.saturating_sub(bytes);
             let before_last = |length: Picos| divide(length * later, count);
             let mut at = (acks.until - before_last(acks.until - acks.from)).min(latest - 1);
-            let mut in_flight = control.in_flight;
+            let (mut in_flight, mut hop) = (all_in_flight, None);
             if needs.telemetry {
                 let stamp = last_stamp - before_last(of_stamps);
-                let further = self.last_sending.further_bytes(stamp, latest, net.step);
-                in_flight = in_flight.saturating_add_signed(further as i64);
+                let further = last_sending.further_bytes(stamp, latest, net.step);
+                in_flight = (in_flight as i64 + further as i64).max(0) as u64;
                 if needs.pint.is_none() {
-                    let load = acks.busiest.in_ack(count - later, count);
-                    telemetry.set_only_hop(self.one_hop(stamp, load, rate));
+                    hop =
+                        Some(self.one_hop(stamp, acks.busiest.in_ack(count - later, count), rate));
                 }
-                if is_plugin {
+                if C::IS_PLUGIN {
                     at = at.max(self.hop_at);
                 }
             }
-            let [newly_acked, in_flight] = [bytes, in_flight].map(|it| control.in_window(it, net));
+            let [newly_acked, in_flight] = [bytes, in_flight].map(in_window);
             self.acked += newly_acked.0;
+            let is_marked = acks.marking > 0.0 && random.unit() < f64::from(acks.marking);
+            if let Some(hop) = hop {
+                telemetry.set_only_hop(hop);
+            }
             let ack = Ack {
                 acked: Bytes(self.acked),
                 newly_acked,
                 sent: Bytes(self.acked + in_flight.0),
                 in_flight,
                 coalesced: 0,
-                is_marked: acks.marking > 0.0 && random.unit() < f64::from(acks.marking),
+                is_marked,
                 rtt: Duration::from_nanos(acks.rtt / 1000),
                 host_time: Duration::ZERO,
                 hops: acks.switches,
@@ -183,6 +187,7 @@ impl Acking {
             };
             scheme.signal(at, CcEvent::Ack(&ack));
         }
+        control.in_flight = all_in_flight;
     }
 
     /// Returns a hop of the QP's own line rate, which is as loaded as the busiest link.

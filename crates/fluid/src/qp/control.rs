@@ -499,12 +499,18 @@ impl Control {
     /// Converts bytes on the wire to bytes of one member's congestion window.
     #[inline]
     pub(super) fn in_window(&self, bytes: u64, net: &Network<'_>) -> Bytes {
-        let bytes = if self.members == 1 { bytes } else { bytes / u64::from(self.members) };
-        Bytes(if net.window_share == 1.0 {
-            bytes
-        } else {
-            (bytes as i64 as f64 * net.window_share) as i64 as u64
-        })
+        self.to_window(net)(bytes)
+    }
+
+    /// Returns [`Self::in_window`] as a function that reads no memory.
+    #[inline(always)]
+    pub(super) fn to_window(&self, net: &Network<'_>) -> impl Fn(u64) -> Bytes + Copy + use<> {
+        let (members, share) = (u64::from(self.members), net.window_share);
+        let (is_bundle, is_whole) = (members > 1, share == 1.0);
+        move |bytes| {
+            let bytes = if is_bundle { bytes / members } else { bytes };
+            Bytes(if is_whole { bytes } else { (bytes as i64 as f64 * share) as i64 as u64 })
+        }
     }
 
     /// Returns the bytes on the wire of one packet from each member.

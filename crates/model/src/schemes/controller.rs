@@ -4,11 +4,16 @@
 //! each scheme, so what its events have in common is worked out once, and what the scheme does not read is left out.
 
 use super::plugin::{self, Plugin};
-use super::{CcEvent, Path, Scheme, SendLimits};
+use super::{CcEvent, Needs, Path, Scheme, SendLimits};
 use crate::units::Time;
 
 /// The congestion control of one QP.
 pub trait Controller {
+    /// Whether the scheme is a [plug-in](plugin).
+    const IS_PLUGIN: bool;
+
+    /// See [`Scheme::needs`]. It returns the same as `of_fabric`, but the compiler knows what a built-in scheme never needs.
+    fn needs(&self, of_fabric: &Needs) -> Needs;
     /// Passes an `event` to the scheme.
     fn on_event(&mut self, now: Time, event: CcEvent<'_>);
     /// See [`Scheme::send_limits`].
@@ -44,6 +49,13 @@ pub(super) struct BuiltIn<'a, S: Scheme> {
 }
 
 impl<S: Scheme> Controller for BuiltIn<'_, S> {
+    const IS_PLUGIN: bool = false;
+
+    #[inline(always)]
+    fn needs(&self, _: &Needs) -> Needs {
+        self.scheme.needs(self.path.network_rtt)
+    }
+
     #[inline(always)]
     fn on_event(&mut self, now: Time, event: CcEvent<'_>) {
         let (scheme, state, path) = (self.scheme, &mut *self.state, self.path);
@@ -77,6 +89,12 @@ pub(super) struct PluggedIn<'a> {
 }
 
 impl Controller for PluggedIn<'_> {
+    const IS_PLUGIN: bool = true;
+
+    fn needs(&self, of_fabric: &Needs) -> Needs {
+        *of_fabric
+    }
+
     fn on_event(&mut self, now: Time, event: CcEvent<'_>) {
         self.plugin.on_event(self.state, self.path, now, event);
     }

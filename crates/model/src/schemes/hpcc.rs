@@ -133,6 +133,7 @@ impl Scheme for Hpcc {
         require_positive(self.min_rate, "min_rate")
     }
 
+    #[inline]
     fn needs(&self, _: Duration) -> Needs {
         Needs { telemetry: true, ..Needs::default() }
     }

@@ -324,6 +324,7 @@ impl EcnDefaults {
 
     /// Returns Ultra Ethernet's thresholds: marking rises from none at a fifth of the
     /// bandwidth-delay product to all at four fifths.
+    #[inline]
     fn ultra_ethernet(base_rtt: Duration) -> Self {
         let bdp = Bytes(Rate::REFERENCE.bytes_in(base_rtt) as u64);
         Self { min: bdp.scaled(0.2), max: bdp.scaled(0.8), probability: 1.0 }

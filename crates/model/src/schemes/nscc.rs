@@ -193,7 +193,7 @@ impl Nscc {
             state.average_delay.scaled(1.0 - self.delay_weight) + sample.scaled(self.delay_weight);
     }
 
-    #[inline]
+    #[inline(always)]
     fn increase_under_target(&self, state: &mut State, path: &Path, delay: Duration, acked: Bytes) {
         let is_undelayed = delay < self.fast_below;
         state.undelayed = if is_undelayed { state.undelayed + acked } else { Bytes::ZERO };
@@ -302,6 +302,7 @@ impl Scheme for Nscc {
         require_fraction(self.delay_weight, "delay_weight")
     }
 
+    #[inline]
     fn needs(&self, base_rtt: Duration) -> Needs {
         let marking = Some(EcnDefaults::ultra_ethernet(base_rtt));
         Needs { marking, ack_every: Some(AckEvery::ULTRA_ETHERNET), ..Needs::default() }
