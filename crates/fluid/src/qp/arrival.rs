@@ -1,7 +1,7 @@
 //! What a QP does in the last phase of a step: its bytes move on, and those that arrive cause feedback.
 
 use super::acks::Acks;
-use super::telemetry::HopLoad;
+use super::probe::Reading;
 use super::transit::{Passage, Watch};
 use super::{Qp, Wait};
 use crate::board::TAG_BUCKETS;
@@ -140,18 +140,19 @@ impl Qp {
         }
         if self.reads_acks {
             let switches = self.route.acks.len() - 1;
-            let (mut busiest, mut pint_code) = (HopLoad::default(), 0);
+            let mut reading = Reading::default();
             if net.fabric.needs.telemetry {
                 let (links, rtt) =
                     (&self.route.data[1..], self.control.path.base_rtt.as_picos() as f32);
                 let links = &links[..switches.min(links.len())];
-                (busiest, pint_code) = self.control.acking().probe.read(
+                reading = self.control.acking().probe.read(
                     links,
                     self.class,
                     (rtt, times.1 > step.until, self.stride),
                     &mut self.random,
                     cx,
                 );
+                self.control.busiest_reverse = reading.reverse;
             }
             self.control.expect_acks(Acks {
                 from: from + ack_wait,
@@ -159,8 +160,8 @@ impl Qp {
                 bytes,
                 rtt: round_trip,
                 marking: passage.marking,
-                busiest,
-                pint_code,
+                busiest: reading.busiest,
+                pint_code: reading.pint_code,
                 switches: switches as u8,
             });
         }

@@ -46,6 +46,8 @@ pub(crate) struct Control {
     engaged: Option<Box<Engaged>>,
     pub path: OwnPath,
     acking: Option<Box<Acking>>,
+    /// The last [`Reading::reverse`](super::probe::Reading::reverse), which is kept only to be prefetched.
+    pub(super) busiest_reverse: LinkId,
 }
 
 /// The rate and the congestion window of the scheme's [`SendLimits`].
@@ -248,6 +250,7 @@ impl Control {
             engaged: None,
             path: OwnPath { line_rate, base_rtt, receiver_rate },
             acking: None,
+            busiest_reverse: 0,
         }
     }
 

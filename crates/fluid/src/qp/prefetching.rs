@@ -86,6 +86,7 @@ impl Qp {
             for &link in self.route.data.iter().skip(1) {
                 prefetch(cx.board.link(link));
             }
+            prefetch(&cx.board.link(self.control.busiest_reverse).capacity);
             // The last link is most often the busiest, and its ACKs count too.
             if let Some(&reverse) = self.route.acks.first() {
                 prefetch(&cx.board.link(reverse).capacity);

@@ -21,6 +21,16 @@ pub(super) struct Probe {
     averages: Box<[f32]>,
 }
 
+/// What telemetry shows to the ACKs of one step.
+#[derive(Default)]
+pub(super) struct Reading {
+    pub busiest: HopLoad,
+    /// Under PINT, the code of the highest load. There is then no `busiest` link.
+    pub pint_code: u16,
+    /// The other direction of the busiest link, whose load counts too. The next reading will probably need it again.
+    pub reverse: LinkId,
+}
+
 fn of_place<T: Copy>(readings: &[T], place: Option<usize>) -> Option<T> {
     readings.get(place?).copied()
 }
@@ -41,8 +51,7 @@ impl Probe {
         }
     }
 
-    /// Returns the load of the busiest of these `links`, for a QP with this `base_rtt` and `stride`. Under PINT it returns
-    /// that load's code instead.
+    /// Returns the load of the busiest of these `links`, for a QP with this `base_rtt` and `stride`.
     pub fn read(
         &mut self,
         links: &[LinkId],
@@ -50,7 +59,7 @@ impl Probe {
         (base_rtt, is_round, stride): (f32, bool, u8),
         random: &mut Random,
         cx: &Context<'_>,
-    ) -> (HopLoad, u16) {
+    ) -> Reading {
         let step = cx.step.number;
         if self.sent.is_empty() {
             self.begin(links, cx);
@@ -58,7 +67,8 @@ impl Probe {
         let steps = (step - std::mem::replace(&mut self.step, step)) as i64 as f32;
         if let Some(encoding) = cx.net.fabric.needs.pint {
             let highest = self.highest_average(links, class, (steps, is_round), cx);
-            return (HopLoad::default(), encoding.encode(highest.into(), random.unit()));
+            let pint_code = encoding.encode(highest.into(), random.unit());
+            return Reading { pint_code, ..Reading::default() };
         }
         // Loads are not negative, so their bits have their order. Of equal loads, the first counts.
         let (mut highest, mut busiest) = (0, (0, 0.0, [0.0; 2]));
@@ -77,7 +87,7 @@ impl Probe {
             highest = highest.max(load);
         }
         if highest == 0 {
-            return Default::default();
+            return Reading::default();
         }
         let ((link, since_last, drain_times), has_had_break) = (busiest, steps > f32::from(stride));
         let cell = cx.board.link(link);
@@ -89,7 +99,8 @@ impl Probe {
         let of_acks = share_of_acks(link, cx);
         let [utilisation_before, utilisation] =
             [since_last, recent].map(|it| (it + of_acks).min(1.0));
-        (HopLoad { utilisation_before, utilisation, drain_times }, 0)
+        let busiest = HopLoad { utilisation_before, utilisation, drain_times };
+        Reading { busiest, pint_code: 0, reverse: cell.reverse }
     }
 
     /// Takes the readings that the step before this one would have had.
