@@ -1,5 +1,6 @@
 //! The ACKs that are on their way back to a QP, and what each of them tells its scheme.
 
+use arrayvec::ArrayVec;
 use fabric_model::random::Random;
 use fabric_model::schemes::{Ack, AnyScheme, CcEvent, Controller, Needs};
 use fabric_model::telemetry::{Hop, Telemetry};
@@ -10,7 +11,7 @@ use super::control::{Clocked, Control};
 use super::fifo::Fifo;
 use super::probe::Probe;
 use super::telemetry::{HopLoad, Sending};
-use crate::clock::{Picos, Step, time};
+use crate::clock::{Picos, Step, picos, time};
 use crate::network::Network;
 
 /// A scheme gets one ACK for a whole step while its QP meets no queue. It gets them one by one, up to this
@@ -143,40 +144,41 @@ impl Acking {
         let last_stamp = if C::IS_PLUGIN { acks.until.min(latest - 1) } else { acks.until };
         let of_stamps = last_stamp.saturating_sub(acks.from.max(self.hop_at));
         let count = acks.count(of_stamps, control.packet_of_each(net), needs, net);
-        let (mut left, mut all_in_flight, rate) =
-            (acks.bytes, control.in_flight, control.path.line_rate);
-        let (in_window, last_sending) = (control.to_window(net), self.last_sending);
-        let mut telemetry = Telemetry::default();
+        let before_last = |length: Picos, later: u64| divide(length * later, count);
+        // These have a loop of their own, so that no ACK's divisions wait for the scheme's.
+        let mut shown = ArrayVec::<(i64, Hop), { MAX_ACKS_IN_A_STEP as usize }>::new();
+        for later in (0..if needs.telemetry { count } else { 0 }).rev() {
+            let stamp = last_stamp - before_last(of_stamps, later);
+            let hop = match needs.pint {
+                None => self.one_hop(
+                    stamp,
+                    acks.busiest.in_ack(count - later, count),
+                    control.path.line_rate,
+                ),
+                Some(_) => Hop::default(),
+            };
+            shown.push((self.last_sending.further_bytes(stamp, latest, net.step) as i64, hop));
+        }
+        let (mut left, mut all_in_flight, mut acked) = (acks.bytes, control.in_flight, self.acked);
+        let (in_window, mut telemetry) = (control.to_window(net), Telemetry::default());
         (telemetry.path, telemetry.pint_code) = (TELEMETRY_PATH, acks.pint_code);
-        for later in (0..count).rev() {
+        for (index, later) in (0..count).rev().enumerate() {
             let bytes = divide(left, later + 1);
-            left -= bytes;
-            all_in_flight = all_in_flight.saturating_sub(bytes);
-            let before_last = |length: Picos| divide(length * later, count);
-            let mut at = (acks.until - before_last(acks.until - acks.from)).min(latest - 1);
-            let (mut in_flight, mut hop) = (all_in_flight, None);
-            if needs.telemetry {
-                let stamp = last_stamp - before_last(of_stamps);
-                let further = last_sending.further_bytes(stamp, latest, net.step);
-                in_flight = (in_flight as i64 + further as i64).max(0) as u64;
-                if needs.pint.is_none() {
-                    hop =
-                        Some(self.one_hop(stamp, acks.busiest.in_ack(count - later, count), rate));
-                }
-                if C::IS_PLUGIN {
-                    at = at.max(self.hop_at);
-                }
-            }
-            let [newly_acked, in_flight] = [bytes, in_flight].map(in_window);
-            self.acked += newly_acked.0;
+            (left, all_in_flight) = (left - bytes, all_in_flight.saturating_sub(bytes));
+            let mut at = (acks.until - before_last(acks.until - acks.from, later)).min(latest - 1);
+            let (further, hop) = if needs.telemetry { shown[index] } else { Default::default() };
+            let in_flight = in_window((all_in_flight as i64 + further).max(0) as u64);
+            let newly_acked = in_window(bytes);
+            acked += newly_acked.0;
             let is_marked = acks.marking > 0.0 && random.unit() < f64::from(acks.marking);
-            if let Some(hop) = hop {
+            if needs.has_per_hop_telemetry() {
                 telemetry.set_only_hop(hop);
+                at = if C::IS_PLUGIN { at.max(picos(hop.at)) } else { at };
             }
             let ack = Ack {
-                acked: Bytes(self.acked),
+                acked: Bytes(acked),
                 newly_acked,
-                sent: Bytes(self.acked + in_flight.0),
+                sent: Bytes(acked + in_flight.0),
                 in_flight,
                 coalesced: 0,
                 is_marked,
@@ -187,7 +189,7 @@ impl Acking {
             };
             scheme.signal(at, CcEvent::Ack(&ack));
         }
-        control.in_flight = all_in_flight;
+        (control.in_flight, self.acked) = (all_in_flight, acked);
     }
 
     /// Returns a hop of the QP's own line rate, which is as loaded as the busiest link.

@@ -269,6 +269,7 @@ impl Needs {
 
     /// Returns whether packets carry an INT entry for each hop. Senders compare the entries of
     /// successive packets, so those packets must take the same path.
+    #[inline]
     pub fn has_per_hop_telemetry(&self) -> bool {
         self.telemetry && self.pint.is_none()
     }
