@@ -71,7 +71,10 @@ impl Window {
     #[inline(always)]
     pub fn adjust(&mut self, law: &Hpcc, path: &Path, utilisation: f64, ack: &Ack<'_>) {
         let scales = utilisation >= law.target_utilisation || self.stage >= law.max_stage;
-        let factor = if scales { law.target_utilisation / utilisation } else { 1.0 };
+        // A branch here would often be mispredicted, and only once all the divisions for `utilisation` had ended.
+        let factors = [law.target_utilisation / utilisation, 1.0].map(f64::to_bits);
+        let factor =
+            f64::from_bits(std::hint::select_unpredictable(scales, factors[0], factors[1]));
         let rate = self.reference * factor + law.additive_increase;
         self.rate = rate.within(law.min_rate, path.line_rate);
         if ack.acked > self.round_ends_at {

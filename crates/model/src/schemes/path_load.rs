@@ -106,21 +106,30 @@ impl PathLoad {
         measure: impl Fn(&Hop, &Sample) -> f64,
     ) -> Option<f64> {
         self.has_changed_path = false;
-        let mut busiest: Option<(f64, Duration)> = None;
+        let compare = |hop: &Hop, sample: &mut Sample| {
+            let earlier = std::mem::replace(sample, hop.into());
+            (hop.at > earlier.at).then(|| (measure(hop, &earlier), hop.at - earlier.at))
+        };
         let (hops, known) = (telemetry.hops(), usize::from(self.hops));
-        let samples = self.near.get_mut(..known).unwrap_or(&mut self.far);
-        for (hop, earlier) in hops.iter().zip(samples) {
-            if hop.at > earlier.at
-                && let load = measure(hop, earlier)
-                && busiest.is_none_or(|(highest, _)| load > highest)
+        // The fluid engine shows one hop. Without a loop, that stays in registers from one of its ACKs to the next.
+        let busiest = if let ([hop], 1) = (hops, known) {
+            compare(hop, &mut self.near[0])
+        } else {
+            let mut busiest: Option<(f64, Duration)> = None;
+            for (hop, sample) in
+                hops.iter().zip(self.near.get_mut(..known).unwrap_or(&mut self.far))
             {
-                busiest = Some((load, hop.at - earlier.at));
+                if let Some((load, elapsed)) = compare(hop, sample)
+                    && busiest.is_none_or(|(highest, _)| load > highest)
+                {
+                    busiest = Some((load, elapsed));
+                }
             }
-            *earlier = hop.into();
-        }
-        if hops.len() != known || known == 0 {
-            self.remember(telemetry);
-        }
+            if hops.len() != known || known == 0 {
+                self.remember(telemetry);
+            }
+            busiest
+        };
         let (load, elapsed) = busiest?;
         let weight = elapsed.min(base_rtt).ratio(base_rtt);
         self.smoothed = (1.0 - weight) * self.smoothed + weight * load;
