@@ -26,17 +26,15 @@ impl RandomQueue {
         self.0.raise_to((cx.step.number + steps - 1) << BITS | u64::from(parts));
     }
 
-    /// Returns the most packets that wait on average in this `step`.
+    /// Returns its drain time, if the link has this `utilisation` of its `capacity`.
     #[inline]
-    pub fn most_packets(&self, step: u64) -> f32 {
+    pub fn drain_time(&self, utilisation: f32, capacity: f32, cx: &Context<'_>) -> f32 {
         let word = self.0.get();
-        f32::from(if word >> BITS < step { 0 } else { word as u16 }) / PARTS_OF_A_PACKET
-    }
-
-    /// Returns the drain time of a queue with those `most` packets, if the link has this `utilisation` of its `capacity`.
-    #[inline]
-    pub fn drain_time(most: f32, utilisation: f32, capacity: f32, cx: &Context<'_>) -> f32 {
+        if word >> BITS < cx.step.number {
+            return 0.0;
+        }
+        let most = f32::from(word as u16) / PARTS_OF_A_PACKET;
         let packets = (utilisation * utilisation / (2.0 * (1.0 - utilisation))).min(most);
-        (packets * cx.net.packet as f32 / capacity * cx.step.length as f32).max(0.0)
+        packets * cx.net.packet as i64 as f32 / capacity * cx.step.length as f32
     }
 }

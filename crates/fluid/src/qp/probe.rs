@@ -1,6 +1,6 @@
 //! Reads in-band telemetry off the links of a QP's route.
 
-use std::array::from_fn;
+use std::hint::select_unpredictable;
 
 use fabric_model::random::Random;
 use serde::{Deserialize, Serialize};
@@ -8,9 +8,7 @@ use smallvec::SmallVec;
 
 use super::telemetry::HopLoad;
 use crate::board::{LinkCell, LinkId};
-use crate::clock::Step;
 use crate::context::Context;
-use crate::random_queue::RandomQueue;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Probe {
@@ -31,51 +29,6 @@ pub(super) struct Reading {
     pub pint_code: u16,
     /// The other direction of the busiest link, whose load counts too. The next reading will probably need it again.
     pub reverse: LinkId,
-}
-
-/// The loads of so many links are worked out side by side, in vector registers.
-const LANES: usize = 8;
-
-/// What telemetry shows of up to [`LANES`] links.
-struct Hops {
-    utilisations: [f32; LANES],
-    /// At the start of the step, and at its end.
-    drain_times: [[f32; LANES]; 2],
-    loads: [f32; LANES],
-}
-
-impl Hops {
-    /// Reads these `links`, and renews their `earlier` readings, which are so many `steps` old.
-    #[inline(always)]
-    fn read(
-        (links, earlier): (&[LinkId], &mut [u64]),
-        class: u8,
-        (base_rtt, steps, is_round): (f32, f32, bool),
-        cx: &Context<'_>,
-    ) -> Self {
-        let (step, mut served) = (cx.step, 0_u8);
-        let [mut sent, mut capacities, mut most] = [[0.0; LANES], [1.0; LANES], [0.0; LANES]];
-        for (hop, (&link, earlier)) in (0..LANES).zip(links.iter().zip(earlier)) {
-            let cell = cx.board.link(link);
-            sent[hop] = sent_since(earlier, cell, is_round, &step);
-            capacities[hop] = cell.capacity as i64 as f32;
-            most[hop] = cell.random_queue.most_packets(step.number);
-            served |= u8::from(cell.was_served(&step)) << hop;
-        }
-        let utilisations = from_fn(|hop| share(sent[hop], capacities[hop], (steps, is_round)));
-        let least = from_fn(|hop| {
-            RandomQueue::drain_time(most[hop], utilisations[hop], capacities[hop], cx)
-        });
-        let mut drain_times = [least; 2];
-        while served != 0 {
-            let hop = served.trailing_zeros() as usize;
-            served &= served - 1;
-            let shown = cx.board.queue(links[hop], class).shown.drain_times(base_rtt, cx);
-            [drain_times[0][hop], drain_times[1][hop]] = shown.map(|it| it.max(least[hop]));
-        }
-        let loads = from_fn(|hop| utilisations[hop] + drain_times[1][hop] / base_rtt);
-        Self { utilisations, drain_times, loads }
-    }
 }
 
 fn of_place<T: Copy>(readings: &[T], place: Option<usize>) -> Option<T> {
@@ -118,23 +71,29 @@ impl Probe {
             return Reading { pint_code, ..Reading::default() };
         }
         // Loads are not negative, so their bits have their order. Of equal loads, the first counts.
-        let (mut highest, mut busiest) = (0, (0, 0.0, [0.0; 2]));
-        for (links, earlier) in links.chunks(LANES).zip(self.sent.chunks_mut(LANES)) {
-            let hops = Hops::read((links, earlier), class, (base_rtt, steps, is_round), cx);
-            let keys = (0_u32..)
-                .zip(&hops.loads[..links.len()])
-                .map(|(hop, load)| u64::from(load.to_bits()) << 32 | u64::from(!hop));
-            let key = keys.fold(0, u64::max);
-            if key >> 32 > highest {
-                let hop = !key as usize % LANES;
-                let drain_times = hops.drain_times.each_ref().map(|it| it[hop]);
-                (highest, busiest) = (key >> 32, (links[hop], hops.utilisations[hop], drain_times));
+        let (mut highest, mut busiest) = (0, [0; 4]);
+        for (&link, earlier) in links.iter().zip(&mut self.sent) {
+            let cell = cx.board.link(link);
+            let utilisation = utilisation(cell, earlier, (steps, is_round), cx);
+            let least = cell.random_queue.drain_time(utilisation, cell.capacity as i64 as f32, cx);
+            let mut drain_times = [if least > 0.0 { least } else { 0.0 }; 2];
+            if cell.was_served(&cx.step) {
+                let shown = cx.board.queue(link, class).shown.drain_times(base_rtt, cx);
+                drain_times = shown.map(|it| it.max(least));
             }
+            let load = (utilisation + drain_times[1] / base_rtt).to_bits();
+            let hop =
+                [link, utilisation.to_bits(), drain_times[0].to_bits(), drain_times[1].to_bits()];
+            busiest = std::array::from_fn(|it| {
+                select_unpredictable(load > highest, hop[it], busiest[it])
+            });
+            highest = highest.max(load);
         }
         if highest == 0 {
             return Reading::default();
         }
-        let ((link, since_last, drain_times), has_had_break) = (busiest, steps > f32::from(stride));
+        let [_, since_last, drain_times @ ..] = busiest.map(f32::from_bits);
+        let (link, has_had_break) = (busiest[0], steps > f32::from(stride));
         let cell = cx.board.link(link);
         let recent = match has_had_break {
             true if drain_times[1] > 0.0 && cell.was_served(&cx.step) => 1.0,
@@ -174,9 +133,7 @@ impl Probe {
         let (weight, mut highest) = ((steps * cx.step.length as f32 / period).min(1.0), 0_f32);
         for ((&link, earlier), average) in links.iter().zip(&mut self.sent).zip(&mut self.averages)
         {
-            let cell = cx.board.link(link);
-            let sent = sent_since(earlier, cell, is_round, &cx.step);
-            let of_data = share(sent, cell.capacity as f32, (steps, is_round));
+            let of_data = utilisation(cx.board.link(link), earlier, (steps, is_round), cx);
             *average += weight * ((of_data + share_of_acks(link, cx)).min(1.0) - *average);
             let [when_served, of_queue] = cx.board.queue(link, class).port_load.now(cx);
             highest = highest.max(when_served.max(*average) + of_queue);
@@ -185,18 +142,20 @@ impl Probe {
     }
 }
 
-/// Returns the bytes that a link has sent since its `earlier` reading, and renews that. A round counts only this `step`.
+/// Returns the share of a link that data has taken in the `steps` since its `earlier` reading, and renews that. A round
+/// counts only this step.
 #[inline(always)]
-fn sent_since(earlier: &mut u64, cell: &LinkCell, is_round: bool, step: &Step) -> f32 {
-    let total = cell.load.up_to(step);
-    let since = total.saturating_sub(std::mem::replace(earlier, total));
-    (if is_round { cell.load.in_step(step) } else { since }) as i64 as f32
-}
-
-/// Returns the share of a link's `capacity` that the bytes of [`sent_since`] are, if that reading was so many `steps` ago.
-#[inline(always)]
-fn share(sent: f32, capacity: f32, (steps, is_round): (f32, bool)) -> f32 {
-    (sent / (capacity * if is_round { 1.0 } else { steps })).min(1.0)
+fn utilisation(
+    cell: &LinkCell,
+    earlier: &mut u64,
+    (steps, is_round): (f32, bool),
+    cx: &Context<'_>,
+) -> f32 {
+    let total = cell.load.up_to(&cx.step);
+    let since_last = total.saturating_sub(std::mem::replace(earlier, total));
+    let (sent, over) =
+        if is_round { (cell.load.in_step(&cx.step), 1.0) } else { (since_last, steps) };
+    (sent as i64 as f32 / (cell.capacity as i64 as f32 * over)).min(1.0)
 }
 
 /// Returns the share of a `link` that ACKs take.
