@@ -6,6 +6,7 @@ use fabric_model::ecmp::Tracer;
 use fabric_model::fault::{self, Ports};
 use fabric_model::ids::{NodeId, PortId};
 use fabric_model::units::Bytes;
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -78,6 +79,8 @@ pub(crate) struct Routing<'a> {
     /// The same for the tables that they will have once they know of every fault.
     converged: Option<Tracer<'a>>,
     dead_ports: Ports,
+    /// The nodes that have any of those.
+    struck: FxHashSet<NodeId>,
 }
 
 /// Returns the ports whose links faults have cut `at` that time.
@@ -94,13 +97,15 @@ fn tables_around<'a>(dead: &Ports, fabric: &'a Fabric) -> Option<Tracer<'a>> {
 impl<'a> Routing<'a> {
     pub fn new(fabric: &'a Fabric) -> Self {
         let healthy = Tracer::of_single_hops(fabric, std::iter::empty());
-        Self { healthy, installed: None, converged: None, dead_ports: Ports::default() }
+        let (dead_ports, struck) = Default::default();
+        Self { healthy, installed: None, converged: None, dead_ports, struck }
     }
 
     /// Takes down the links that faults have cut at `now`, and no others.
     pub fn move_to(&mut self, now: Picos) {
         let fabric = self.healthy.fabric();
         self.dead_ports = dead_ports(fabric, now);
+        self.struck = self.dead_ports.iter().map(|it| it.0).collect();
         self.converged = tables_around(&self.dead_ports, fabric);
         let known_at = now.checked_sub(time_to_converge(fabric));
         self.installed = known_at.and_then(|at| tables_around(&dead_ports(fabric, at), fabric));
@@ -206,7 +211,7 @@ impl<'a> Routing<'a> {
             }
             let (mut ports, hash) = tracer.next_hops(link.peer, (src, dst), entropy, is_data);
             let working: SmallVec<[PortId; 64]>;
-            if !self.dead_ports.is_empty() {
+            if self.struck.contains(&link.peer) {
                 working = ports.iter().copied().filter(|&it| self.works(link.peer, it)).collect();
                 ports = &working;
             }

@@ -152,8 +152,13 @@ impl LeafDistances {
             return Some(PathLength::default());
         }
         let (row, class) = (&self.rows[self.class_of(a) as usize], self.class_of(b));
+        // A row has all the classes of one plane, so two rows that begin differently have none in common.
+        let first = row.first()?.0;
+        if self.rows[class as usize].first()?.0 != first {
+            return None;
+        }
         // The classes of leaves usually have consecutive numbers.
-        let guess = row.get(class.wrapping_sub(row.first()?.0) as usize).filter(|it| it.0 == class);
+        let guess = row.get(class.wrapping_sub(first) as usize).filter(|it| it.0 == class);
         let search = || row.get(row.binary_search_by_key(&class, |it| it.0).ok()?);
         Some(guess.or_else(search)?.1)
     }
