@@ -150,6 +150,31 @@ pub(crate) struct QueueCell {
     pub totals: QueueTotals,
 }
 
+/// Names a number of a [`QueueCell`] to which QPs add when they settle.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Sum {
+    Joined,
+    Uncharged,
+    Holders,
+    Charged,
+}
+
+impl Sum {
+    pub const ALL: [Self; 4] = [Self::Joined, Self::Uncharged, Self::Holders, Self::Charged];
+}
+
+impl QueueCell {
+    #[inline]
+    pub fn sum(&self, sum: Sum) -> &Count {
+        match sum {
+            Sum::Joined => &self.joined,
+            Sum::Uncharged => &self.uncharged,
+            Sum::Holders => &self.holders,
+            Sum::Charged => &self.charged,
+        }
+    }
+}
+
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct QueueTotals {
     pub peak: Count,

@@ -6,7 +6,7 @@ use fabric_model::record::{Event, Record};
 use fabric_model::workload::{Envelope, ReadyMessage};
 use serde::{Deserialize, Serialize};
 
-use crate::batches::{Changes, Offers};
+use crate::batches::Batch;
 use crate::board::{Board, LinkId, QueueCell};
 use crate::clock::{Picos, Step, time};
 use crate::joins::PieceDelivery;
@@ -76,8 +76,9 @@ pub(crate) struct Context<'a> {
     pub posts: Vec<Post>,
     pub deliveries: Vec<Delivery>,
     pub pieces: Vec<PieceDelivery>,
-    pub offers: Offers,
-    pub changes: Changes<'a>,
+    pub batch: Box<Batch>,
+    /// The bytes that QPs have offered to each link of their routes in this step, if those differ.
+    pub forecasts: Vec<u64>,
     /// The links that this thread has to serve from now on.
     pub listed: Vec<LinkId>,
     pub signals: Signals,
@@ -102,8 +103,8 @@ impl<'a> Context<'a> {
             posts: Vec::new(),
             deliveries: Vec::new(),
             pieces: Vec::new(),
-            offers: Offers::default(),
-            changes: Changes::default(),
+            batch: Box::default(),
+            forecasts: Vec::new(),
             listed: Vec::new(),
             signals: Signals::default(),
             link_bytes: 0,

@@ -35,6 +35,18 @@ impl Meter {
         self.in_step(step)
     }
 
+    /// Adds `bytes` to a `step`, or to each step of a `round`, if no other thread adds to this meter in this phase.
+    #[inline]
+    pub fn add_alone(&self, step: &Step, round: Option<usize>, bytes: u64) {
+        self.others.add_alone(match round {
+            Some(round) => {
+                self.rounds[round].add_alone(step.round_ends[round], bytes);
+                bytes * step.left_of(round)
+            }
+            None => self.step.add_alone(step.number, bytes),
+        });
+    }
+
     #[inline]
     pub fn in_step(&self, step: &Step) -> u64 {
         self.step.get(step.number) + self.of_rounds(step)

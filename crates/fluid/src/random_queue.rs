@@ -7,6 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::clock::Step;
 use crate::context::Context;
 use crate::shared::Count;
 
@@ -17,13 +18,31 @@ const PARTS_OF_A_PACKET: f32 = 256.0;
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct RandomQueue(Count);
 
-impl RandomQueue {
-    /// Counts a QP that takes this `share` of the link for so many `steps`. The link is taken to have as many `qps` as its port.
+/// The pieces of joined units that one QP sends.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Pieces {
+    bytes: f32,
+    steps: u32,
+    /// The most packets that wait on average, if the QP takes little of a link.
+    packets: f32,
+}
+
+impl Pieces {
+    /// The QP sends these `bytes` for so many `steps`. Each link is taken to have as many `qps` as its port.
     #[inline]
-    pub fn add(&self, (share, steps): (f32, u64), qps: u32, cx: &Context<'_>) {
-        let packets = (1.0 - share) * (std::f32::consts::FRAC_PI_8 * qps as f32).sqrt();
-        let parts = (packets * PARTS_OF_A_PACKET) as u16;
-        self.0.raise_to((cx.step.number + steps - 1) << BITS | u64::from(parts));
+    pub fn new(bytes: u64, steps: u64, qps: u32) -> Self {
+        let packets = (std::f32::consts::FRAC_PI_8 * qps as f32).sqrt();
+        Self { bytes: bytes as f32, steps: steps as u32, packets }
+    }
+}
+
+impl RandomQueue {
+    /// Counts a QP at a link with this `capacity`.
+    #[inline]
+    pub fn add(&self, Pieces { bytes, steps, packets }: Pieces, capacity: u64, step: &Step) {
+        let share = bytes / (u64::from(steps) * capacity) as i64 as f32;
+        let parts = ((1.0 - share) * packets * PARTS_OF_A_PACKET) as u16;
+        self.0.raise_to((step.number + u64::from(steps) - 1) << BITS | u64::from(parts));
     }
 
     /// Returns its drain time, if the link has this `utilisation` of its `capacity`.

@@ -148,6 +148,8 @@ impl<'a> Shard<'a> {
         self.collect_mail();
         let (state, mut events) = (self.state(), 0);
         let cx = &mut self.cx;
+        cx.forecasts.clear();
+        cx.swap_batch();
         self.due.clear();
         self.due.extend((0..self.domains.len()).filter(|&it| self.next_events[it] < cx.step.until));
         self.nics.clear();
@@ -162,7 +164,8 @@ impl<'a> Shard<'a> {
             domain.post(cx);
             self.nics.send((index, position + 1 == self.due.len()), self.domains, cx);
         }
-        cx.offers.make(cx.board, &cx.step, &mut cx.listed);
+        cx.make_offers();
+        cx.swap_batch();
         self.links.extend(cx.listed.iter().map(|&link| BusyLink::new(link, cx)));
         cx.listed.clear();
         state.next_event.set(NEVER);
@@ -180,8 +183,10 @@ impl<'a> Shard<'a> {
     }
 
     pub fn settle(&mut self) {
+        self.cx.swap_batch();
         self.nics.settle(self.domains, &mut self.cx);
-        self.cx.changes.make();
+        self.cx.make_changes();
+        self.cx.swap_batch();
         self.deliver_pieces();
         for &index in &self.due {
             self.next_events[index] = self.domains[index].next_event();

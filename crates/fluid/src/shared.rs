@@ -83,6 +83,12 @@ impl Count {
         self.0.fetch_add(amount, Relaxed);
     }
 
+    /// Does as [`Self::add`] in far less time, if no other thread writes the number in this phase.
+    #[inline]
+    pub fn add_alone(&self, amount: u64) {
+        self.set(self.get().wrapping_add(amount));
+    }
+
     #[inline]
     pub fn lower_to(&self, value: u64) {
         if value < self.get() {
@@ -129,6 +135,14 @@ impl Stamped {
         let (Ok(old) | Err(old)) =
             self.0.0.fetch_update(SeqCst, Relaxed, |old| Some(stamp << Self::BITS | sum(old)));
         (sum(old), (old & Self::BYTES) - Self::bytes_of(old, stamp))
+    }
+
+    /// Does as [`Self::add`], if no other thread writes the sum in this phase. Returns only the older sum.
+    #[inline]
+    pub fn add_alone(&self, stamp: u64, bytes: u64) -> u64 {
+        let old = self.0.get();
+        self.0.set(stamp << Self::BITS | (Self::bytes_of(old, stamp) + bytes));
+        (old & Self::BYTES) - Self::bytes_of(old, stamp)
     }
 
     /// Every sum must be given to [`Self::expire`] whenever a run enters another period of so many steps.

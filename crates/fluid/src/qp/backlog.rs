@@ -1,37 +1,45 @@
-//! The bytes that one QP has waiting in one queue.
+//! The bytes that one QP has waiting in the queues of its route.
 //!
-//! The bytes that join in one step are a *batch*. A large batch is spread evenly through all that joined the
+//! The bytes that join a queue in one step are a *batch*. A large batch is spread evenly through all that joined the
 //! queue in its step, and leaves bit by bit. A small one has a random place there and leaves whole, as a
 //! train of packets would. Otherwise every queue would split it further, and each piece would cost a visit.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
+use fabric_model::prefetch;
 use serde::{Deserialize, Serialize};
 
-use crate::board::{LinkId, PLACES, Position, QueueCell};
+use crate::board::{PLACES, Position, QueueCell};
 use crate::context::Context;
 
+/// The batches of all queues, in the order of the route and then of their age. Most QPs have bytes in only one queue,
+/// so a visit reads only the two ends of this list.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-#[repr(align(64))]
-pub(super) struct Backlog {
-    pub held: u64,
-    /// What the QP has offered the queue in this step.
-    pub offered: u64,
-    /// The oldest batch, unless nothing is held, and the others.
-    first: Batch,
-    later: VecDeque<Batch>,
-}
+pub(super) struct Backlog(VecDeque<Batch>);
 
-#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
-struct Batch {
+/// The indexes of the batches that wait in one queue.
+pub(super) type Batches = Range<usize>;
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Batch {
     /// The position of the first byte that has not left, doubled, plus one if the batch is spread.
     place: u64,
     bytes: u32,
     /// The share of its packets that earlier queues have marked.
     marking: f32,
+    /// The index of its queue's link in the route.
+    hop: u32,
 }
 
 impl Batch {
+    /// Returns the `bytes` that join a `hop` in a `step`, which have this `place` in it or else are spread.
+    #[inline]
+    pub fn new(hop: usize, step: u64, place: Option<u64>, bytes: u64, marking: f32) -> Self {
+        let place = step * PLACES * 2 + place.map_or(1, |it| it * 2);
+        Self { place, bytes: bytes.try_into().expect("a step is short"), marking, hop: hop as u32 }
+    }
+
     fn position(self) -> Position {
         self.place / 2
     }
@@ -50,91 +58,117 @@ impl Batch {
 }
 
 impl Backlog {
-    /// Adds the `bytes` of a `step`, which have this `place` in it or else are spread.
+    /// Returns the batches of a `hop`, if those of earlier hops end at `start`.
     #[inline]
-    pub fn join(&mut self, step: u64, place: Option<u64>, bytes: u64, marking: f32) {
-        let place = step * PLACES * 2 + place.map_or(1, |it| it * 2);
-        let batch = Batch { place, bytes: bytes.try_into().expect("a step is short"), marking };
-        if self.held == 0 {
-            self.first = batch;
+    pub fn of_hop(&self, hop: usize, start: usize) -> Batches {
+        let is_there = |it: Option<&Batch>| it.is_some_and(|it| it.hop as usize == hop);
+        if !is_there(self.0.get(start)) {
+            start..start
+        } else if is_there(self.0.back()) {
+            start..self.0.len()
         } else {
-            self.later.push_back(batch);
+            start..self.0.partition_point(|it| it.hop as usize <= hop)
         }
-        self.held += bytes;
     }
 
+    /// Iterates over the hops that have any batches, with those.
     #[inline]
-    pub fn position(&self) -> Option<Position> {
-        (self.held > 0).then(|| self.first.position())
+    pub fn hops(&self) -> impl Iterator<Item = (usize, Batches)> {
+        let mut start = 0;
+        std::iter::from_fn(move || {
+            let hop = self.0.get(start)?.hop as usize;
+            let batches = self.of_hop(hop, start);
+            start = batches.end;
+            Some((hop, batches))
+        })
     }
 
-    /// Returns the bytes that are before the `head` of the queue.
+    /// Adds a `batch` as the newest of the `batches` of its queue.
     #[inline]
-    pub fn due(&self, head: Position) -> u64 {
-        if self.position().is_none_or(|it| it >= head) {
-            return 0;
+    pub fn join(&mut self, batches: &mut Batches, batch: Batch) {
+        if self.0.is_empty() {
+            // An empty ring buffer starts again at its first slot, so that a few batches share a cache line.
+            self.0.clear();
         }
-        let mut bytes = self.first.before(head);
-        if head / PLACES > self.first.position() / PLACES {
-            bytes += self
-                .later
-                .iter()
-                .take_while(|it| it.position() < head)
-                .map(|it| it.before(head))
-                .sum::<u64>();
+        if batches.end == self.0.len() {
+            self.0.push_back(batch);
+        } else {
+            self.0.insert(batches.end, batch);
+        }
+        batches.end += 1;
+    }
+
+    /// Returns the position of the oldest of these `batches`.
+    #[inline]
+    pub fn position(&self, batches: &Batches) -> Position {
+        self.0[batches.start].position()
+    }
+
+    /// Returns the bytes of these `batches` that are before the `head` of their queue.
+    #[inline]
+    pub fn due(&self, batches: &Batches, head: Position) -> u64 {
+        let mut bytes = 0;
+        for batch in batches.clone().map(|it| self.0[it]) {
+            bytes += batch.before(head);
+            if batch.position() / PLACES >= head / PLACES {
+                break;
+            }
         }
         bytes
     }
 
-    /// Removes the bytes that are before the `head` of the queue. Returns how many those are, and how many of them
-    /// had a mark when they joined.
-    #[inline]
-    pub fn release(&mut self, head: Position) -> (u64, f32) {
-        let (held, mut marked) = (self.held, 0.0);
-        while self.position().is_some_and(|it| it < head) {
-            let bytes = self.first.before(head);
-            self.held -= bytes;
-            marked += bytes as u32 as f32 * self.first.marking;
-            if bytes < self.first.bytes.into() {
-                self.first.place = head * 2 + 1;
-                self.first.bytes -= bytes as u32;
-            } else {
-                self.first = self.later.pop_front().unwrap_or_default();
-            }
-        }
-        (held - self.held, marked)
+    /// Returns all the bytes of these `batches`.
+    pub fn bytes(&self, batches: &Batches) -> u64 {
+        self.due(batches, Position::MAX)
     }
 
-    /// Returns whether the newest bytes are beyond the limit of their `queue`, at the start of a step.
-    pub fn is_over_limit(&self, queue: &QueueCell, cx: &Context<'_>) -> bool {
-        if self.held == 0 || cx.net.fabric.settings.switch.queue_limit.is_none() {
+    /// Removes the bytes of these `batches` that are before the `head` of their queue. Returns how many those are, and how
+    /// many of them had a mark when they joined.
+    #[inline]
+    pub fn release(&mut self, batches: &mut Batches, head: Position) -> (u64, f32) {
+        let (mut released, mut marked, mut whole) = (0, 0.0, batches.start);
+        while whole < batches.end && self.0[whole].position() < head {
+            let batch = &mut self.0[whole];
+            let bytes = batch.before(head);
+            released += bytes;
+            marked += bytes as u32 as f32 * batch.marking;
+            if bytes < batch.bytes.into() {
+                batch.place = head * 2 + 1;
+                batch.bytes -= bytes as u32;
+                break;
+            }
+            whole += 1;
+        }
+        if batches.start == 0 {
+            (0..whole).for_each(|_| _ = self.0.pop_front());
+        } else if whole > batches.start {
+            self.0.drain(batches.start..whole);
+        }
+        batches.end -= whole - batches.start;
+        (released, marked)
+    }
+
+    /// Gives the batches of each hop the one to which it is `moved`, and drops them if there is none.
+    pub fn move_hops(&mut self, moved: impl Fn(usize) -> Option<usize>) {
+        self.0.retain_mut(|it| moved(it.hop as usize).map(|hop| it.hop = hop as u32).is_some());
+        self.0.make_contiguous().sort_by_key(|it| it.hop);
+    }
+
+    /// Returns whether the newest of these `batches` is beyond the limit of their `queue`, at the start of a step.
+    #[inline]
+    pub fn is_over_limit(&self, batches: &Batches, queue: &QueueCell, cx: &Context<'_>) -> bool {
+        if batches.is_empty() || cx.net.fabric.settings.switch.queue_limit.is_none() {
             return false;
         }
-        let step = self.later.back().unwrap_or(&self.first).position() / PLACES;
+        let step = self.0[batches.end - 1].position() / PLACES;
         step >= queue.over_limit_step.get()
             || (step + 1 == cx.step.number && queue.joined.get() > queue.room.get())
     }
 
-    /// Has the link `before` the `queue` served, if the bytes that crossed it call for a pause. Returns
-    /// whether any are beyond the queue's limit.
-    pub fn ask_for_pause(
-        &self,
-        before: LinkId,
-        class: u8,
-        queue: &QueueCell,
-        cx: &mut Context<'_>,
-    ) -> bool {
-        let (ingress, is_over_limit) =
-            (cx.board.queue(before, class), self.is_over_limit(queue, cx));
-        if is_over_limit {
-            ingress.forced_step.set(cx.step.number);
-        }
-        if is_over_limit
-            || cx.net.above_xoff(cx.net.link(before), ingress.charged.get(), cx.board) > 0.0
-        {
-            cx.list(before);
-        }
-        is_over_limit
+    #[inline]
+    pub fn prefetch(&self) {
+        let Some(last) = self.0.len().checked_sub(1) else { return };
+        [0, last.min(2), last].into_iter().for_each(|it| prefetch(&self.0[it].place));
     }
 }
 
@@ -144,11 +178,29 @@ mod tests {
 
     #[test]
     fn a_batch_leaves_with_the_marks_with_which_it_joined() {
+        let (mut backlog, mut batches) = (Backlog::default(), 0..0);
+        backlog.join(&mut batches, Batch::new(1, 1, None, 1000, 0.0));
+        backlog.join(&mut batches, Batch::new(1, 2, None, 1000, 0.5));
+        assert_eq!(backlog.release(&mut batches, 2 * PLACES), (1000, 0.0));
+        assert_eq!(backlog.release(&mut batches, 2 * PLACES + PLACES / 2), (500, 250.0));
+        assert_eq!(backlog.release(&mut batches, Position::MAX), (500, 250.0));
+    }
+
+    #[test]
+    fn each_queue_keeps_its_own_batches_in_order() {
         let mut backlog = Backlog::default();
-        backlog.join(1, None, 1000, 0.0);
-        backlog.join(2, None, 1000, 0.5);
-        assert_eq!(backlog.release(2 * PLACES), (1000, 0.0));
-        assert_eq!(backlog.release(2 * PLACES + PLACES / 2), (500, 250.0));
-        assert_eq!(backlog.release(Position::MAX), (500, 250.0));
+        for step in 1..4 {
+            let mut batches = 0..0;
+            for hop in [1, 2, 4] {
+                batches = backlog.of_hop(hop, batches.end);
+                backlog.join(&mut batches, Batch::new(hop, step, None, hop as u64 * step, 0.0));
+            }
+        }
+        let held = |all: &Backlog| Vec::from_iter(all.hops().map(|it| (it.0, all.bytes(&it.1))));
+        assert_eq!(held(&backlog), [(1, 6), (2, 12), (4, 24)]);
+        assert_eq!(backlog.release(&mut backlog.of_hop(2, 3), 3 * PLACES).0, 6);
+        backlog.move_hops(|hop| [None, None, Some(3), None, Some(1)][hop]);
+        assert_eq!(held(&backlog), [(1, 24), (3, 6)]);
+        assert_eq!(backlog.due(&backlog.of_hop(1, 0), 2 * PLACES), 4);
     }
 }

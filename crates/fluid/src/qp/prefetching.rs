@@ -49,25 +49,17 @@ impl Qp {
             prefetch_if_any(self.messages.get(self.sending as usize + 1));
         }
         self.transit.prefetch();
-        if cx.net.fabric.needs.telemetry {
-            self.route.data.iter().for_each(|&link| prefetch(&cx.board.link(link).capacity));
-        }
         if self.meets_congestion {
             self.prefetch_queues(cx);
         }
         self.control.prefetch_for_sending(&cx.step);
     }
 
-    /// Starts loading the congested queues of the route, and what decides whether they pause the links before them.
+    /// Starts loading the congested queues of the route.
     #[inline]
     fn prefetch_queues(&self, cx: &Context<'_>) {
-        for &[before, link] in self.route.data.array_windows() {
-            if let Some(queue) = cx.board.congested(link, self.class) {
-                prefetch(&queue.head);
-                prefetch(&cx.board.queue(before, self.class).charged);
-                prefetch(&cx.net.link(before).xoff);
-            }
-        }
+        let queues = self.route.data.iter().filter_map(|&it| cx.board.congested(it, self.class));
+        queues.for_each(|queue| prefetch(&queue.head));
     }
 
     /// Starts loading what the QP's fields point to, before its bytes arrive.

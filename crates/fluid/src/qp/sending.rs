@@ -10,6 +10,7 @@ use crate::arbiter::least;
 use crate::clock::{NEVER, Picos, Step};
 use crate::completions::Completions;
 use crate::context::Context;
+use crate::random_queue::Pieces;
 
 /// What a QP has yet to send, and its highest rate in bytes per picosecond.
 pub(crate) struct Demand {
@@ -218,10 +219,7 @@ impl Qp {
             && self.messages[self.arriving as usize].join.is_some()
         {
             let steps = round.map_or(self.stride.into(), |it| cx.step.left_of(it));
-            for cell in route[1..].iter().map(|&link| cx.board.link(link)) {
-                let share = sent as f32 / (steps * cell.capacity) as f32;
-                cell.random_queue.add((share, steps), in_lane, cx);
-            }
+            cx.offer_pieces(&route[1..], Pieces::new(sent, steps, in_lane));
         }
         if self.starts_flowlet && cx.net.fabric.settings.routing.balance.is_adaptive() {
             let in_step = sent / round.map_or(1, |it| cx.step.left_of(it));

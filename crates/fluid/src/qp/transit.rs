@@ -6,21 +6,19 @@
 //! then moves the bytes that the links have really passed on. Where those differ from its offer, it counts the
 //! difference, by which [`crate::physics`] checks the link.
 
-use fabric_model::prefetch;
 use fabric_model::random::{Random, mix};
 use serde::{Deserialize, Serialize};
 
-use super::backlog::Backlog;
-use crate::board::{Board, LinkId, PLACES, Position, QueueCell};
+use super::backlog::{Backlog, Batch};
+use crate::batches::Ingress;
+use crate::board::{LinkId, PLACES, Position, QueueCell, Sum};
 use crate::context::Context;
-use crate::network::Network;
-use crate::shared::Count;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Transit {
     /// The bytes in all queues.
     pub held: u64,
-    /// Whether the links were offered different amounts in this step, which `hops` then has.
+    /// Whether the links were offered different amounts when they last had an offer for one step.
     is_uneven: bool,
     /// Whether the QP has to see in the next step if its bytes call for a pause.
     may_pause: bool,
@@ -30,8 +28,9 @@ pub(super) struct Transit {
     is_for_round: bool,
     /// What makes the places of this QP's batches differ from those of others.
     salt: u32,
-    /// One entry for each link after the NIC's, from when the QP first needs them.
-    hops: Vec<Backlog>,
+    /// Where [`Context::forecasts`] has this step's uneven offers, or 0. The entry before them answers `is_near_xoff`.
+    forecasts: u32,
+    backlog: Backlog,
 }
 
 /// Says when a QP's bytes next move: when the head of a link's queue reaches a position.
@@ -93,6 +92,15 @@ impl Passage {
         }
     }
 
+    /// Notes that the `queue` of a `hop` has `lost` so many of the bytes that were `arriving`.
+    fn lose(&mut self, [lost, arriving]: [u64; 2], hop: usize, queue: &QueueCell) {
+        if lost > 0 {
+            let bytes = lost + self.loss.map_or(0, |it| it.bytes);
+            let (share, wait) = (lost as f64 / arriving as f64, queue.wait_of_headers.get());
+            self.loss = Some(Loss { bytes, hop, share, wait });
+        }
+    }
+
     #[inline]
     fn mark(&mut self, queue: &QueueCell) {
         self.marking += (1.0 - self.marking) * queue.marking.get();
@@ -119,15 +127,13 @@ impl Transit {
         self.is_uneven = self.held > 0 || (sent > 0 && route[1..].iter().any(holds_back));
         self.may_pause = false;
         if sent > 0 {
-            cx.offers.add((0, route[0]), class, None, sent);
+            cx.offer_to_own(route[0], class, None, sent);
         }
         if self.is_uneven {
             return self.offer_unevenly(route, class, sent, cx);
         }
         if sent > 0 {
-            (1..)
-                .zip(&route[1..])
-                .for_each(|(at, &link)| cx.offers.add((at, link), class, None, sent));
+            route[1..].iter().for_each(|&link| cx.offer(link, class, None, sent));
         }
     }
 
@@ -142,9 +148,8 @@ impl Transit {
     ) {
         self.is_for_round = true;
         let bytes = sent / cx.step.left_of(round);
-        for (hop, &link) in route.iter().enumerate() {
-            cx.offers.add((hop, link), class, Some(round as u8), bytes);
-        }
+        cx.offer_to_own(route[0], class, Some(round), bytes);
+        route[1..].iter().for_each(|&link| cx.offer(link, class, Some(round), bytes));
     }
 
     fn offer_unevenly(
@@ -154,28 +159,32 @@ impl Transit {
         mut bytes: u64,
         cx: &mut Context<'_>,
     ) {
-        self.hops.resize_with(route.len() - 1, Backlog::default);
         let is_lossless = cx.net.classes[usize::from(class)].is_lossless;
-        self.is_near_xoff = false;
-        let links = (1..).zip(route.array_windows());
-        for (hop, (position, &[before, link])) in self.hops.iter_mut().zip(links) {
-            hop.offered = bytes;
+        let (answer, mut batches) = (cx.forecasts.len() as u32, 0..0);
+        cx.forecasts.push(0);
+        self.forecasts = answer + 1;
+        for (hop, &[before, link]) in (1..).zip(route.array_windows()) {
+            cx.forecasts.push(bytes);
             if bytes > 0 {
-                cx.offers.add((position, link), class, None, bytes);
+                cx.offer(link, class, None, bytes);
             }
+            batches = self.backlog.of_hop(hop, batches.end);
             let Some(queue) = cx.board.congested(link, class) else {
-                bytes += hop.held;
+                bytes += self.backlog.bytes(&batches);
                 continue;
             };
-            if bytes > 0 && !self.is_near_xoff && is_lossless {
-                let most = cx.board.queue(before, class).charged.get()
-                    + 2 * cx.board.link(before).capacity;
-                self.is_near_xoff = cx.net.above_xoff(cx.net.link(before), most, cx.board) > 0.0;
+            let may_pause = !batches.is_empty() && queue.may_pause.get();
+            let answer = (bytes > 0 && is_lossless).then_some(answer);
+            if may_pause || answer.is_some() {
+                cx.check(Ingress { link: before, class, may_pause, answer });
             }
-            bytes = hop.due(queue.next_head.get()) + part(bytes, queue.next_passing.get());
-            if hop.held > 0 && queue.may_pause.get() {
-                self.may_pause |= hop.ask_for_pause(before, class, queue, cx);
+            if may_pause && self.backlog.is_over_limit(&batches, queue, cx) {
+                cx.board.queue(before, class).forced_step.set(cx.step.number);
+                cx.list(before);
+                self.may_pause = true;
             }
+            bytes = self.backlog.due(&batches, queue.next_head.get())
+                + part(bytes, queue.next_passing.get());
         }
     }
 
@@ -211,85 +220,95 @@ impl Transit {
         random: &mut Random,
         cx: &mut Context<'_>,
     ) {
-        self.hops.resize_with(route.len() - 1, Backlog::default);
         if self.salt == 0 {
             self.salt = random.bits() as u32;
         }
-        let salt = u64::from(self.salt) << 32;
+        let forecasts = (std::mem::take(&mut self.forecasts) as usize).checked_sub(1);
+        if let Some(answer) = forecasts {
+            self.is_near_xoff = cx.forecasts[answer] > 0;
+        }
         let (sent, is_lossless) = (passage.arrived, cx.net.classes[usize::from(class)].is_lossless);
         // A mark travels with its packet, so it reaches the receiver only after all later queues.
         passage.marking = 0.0;
-        for (index, hop) in self.hops.iter_mut().enumerate() {
-            let (held, arriving) = (hop.held, passage.arrived);
-            let offered = if self.is_uneven { std::mem::take(&mut hop.offered) } else { sent };
-            let link = route[index + 1];
-            if held == 0 && arriving == 0 && offered == 0 {
+        let mut batches = 0..0;
+        for (hop, &[before, link]) in (1..).zip(route.array_windows()) {
+            batches = self.backlog.of_hop(hop, batches.end);
+            let (was_held, arriving) = (!batches.is_empty(), passage.arrived);
+            let offered = forecasts.map_or(sent, |it| cx.forecasts[it + hop]);
+            if !was_held && arriving == 0 && offered == 0 {
                 continue;
             }
-            if let Some(queue) = cx.board.congested(link, class) {
-                let is_small = arriving <= queue.max_whole_batch.get();
-                let place = (is_small && arriving > 0)
-                    .then(|| mix(cx.step.number << 8 ^ index as u64 ^ salt) % PLACES);
-                let passing = match (queue.passing.get(), place) {
-                    (1.0.., _) => arriving,
-                    (share, Some(place)) => {
-                        if place < part(PLACES, share) {
-                            arriving
-                        } else {
-                            0
-                        }
-                    }
-                    (share, None) => part(offered, share).min(arriving),
-                };
+            let queue = cx.board.congested(link, class);
+            let head = queue.map_or(Position::MAX, |it| it.head.get());
+            let (released, mut staying) = (self.backlog.release(&mut batches, head), 0);
+            if let Some(queue) = queue {
+                let (passing, place) = self.passing(hop, [arriving, offered], queue, cx);
                 note_passing(passing, part(offered, queue.passing.get()), (link, class), cx);
                 let earlier_marking = passage.marking;
-                passage.leave(passing, hop.release(queue.head.get()));
+                passage.leave(passing, released);
                 passage.mark(queue);
-                let mut staying = arriving - passing;
+                staying = arriving - passing;
                 if !is_lossless && staying > 0 && queue.losing.get() > 0.0 {
                     let lost = draw_loss(staying, queue.losing.get(), cx.net.packet, random);
-                    if lost > 0 {
-                        let bytes = lost + passage.loss.map_or(0, |it| it.bytes);
-                        let share = lost as f64 / arriving as f64;
-                        passage.loss = Some(Loss {
-                            bytes,
-                            hop: index + 1,
-                            share,
-                            wait: queue.wait_of_headers.get(),
-                        });
-                    }
+                    passage.lose([lost, arriving], hop, queue);
                     staying -= lost;
                 }
                 if staying > 0 {
-                    cx.changes.add(&queue.joined, staying);
-                    hop.join(cx.step.number, place, staying, earlier_marking);
+                    cx.change((link, class), Sum::Joined, staying);
+                    let batch = Batch::new(hop, cx.step.number, place, staying, earlier_marking);
+                    self.backlog.join(&mut batches, batch);
                     self.may_pause |= queue.may_pause.get()
-                        && (self.is_near_xoff || !self.is_uneven || queue.room.get() != u64::MAX);
+                        && (self.is_near_xoff || !self.is_uneven || is_near_limit(queue, cx));
                 }
             } else {
                 note_passing(arriving, offered, (link, class), cx);
-                passage.leave(arriving, hop.release(Position::MAX));
+                passage.leave(arriving, released);
             }
-            if hop.held != held {
-                self.held = self.held + hop.held - held;
-                let add = |count, amount| cx.changes.add(count, amount);
-                account(&route[index..], class, [held, hop.held], cx.net, cx.board, add);
+            if staying != released.0 {
+                self.held = self.held + staying - released.0;
+                if is_lossless {
+                    cx.change((before, class), Sum::Charged, staying.wrapping_sub(released.0));
+                }
+                if was_held == batches.is_empty() {
+                    cx.change((link, class), Sum::Holders, if was_held { u64::MAX } else { 1 });
+                }
             }
         }
+    }
+
+    /// Returns how many of the bytes that are `arriving` pass the `queue` of a `hop` at once, if it was `offered` so many.
+    /// If they stay together, it also returns their place.
+    #[inline]
+    fn passing(
+        &self,
+        hop: usize,
+        [arriving, offered]: [u64; 2],
+        queue: &QueueCell,
+        cx: &Context<'_>,
+    ) -> (u64, Option<u64>) {
+        let (salt, is_small) =
+            (u64::from(self.salt) << 32, arriving <= queue.max_whole_batch.get());
+        let place = (is_small && arriving > 0)
+            .then(|| mix(cx.step.number << 8 ^ (hop - 1) as u64 ^ salt) % PLACES);
+        let passing = match (queue.passing.get(), place) {
+            (1.0.., _) => arriving,
+            (share, Some(place)) => arriving * u64::from(place < part(PLACES, share)),
+            (share, None) => part(offered, share).min(arriving),
+        };
+        (passing, place)
     }
 
     #[inline]
     pub fn prefetch(&self) {
-        if self.held > 0 {
-            prefetch(&self.hops[..]);
-        }
+        self.backlog.prefetch();
     }
 
     /// Returns whether bytes are beyond the limit of the first switch's queue, which pauses the NIC.
     pub fn pauses_nic(&self, route: &[LinkId], class: u8, cx: &Context<'_>) -> bool {
-        self.hops.first().is_some_and(|hop| {
-            cx.board.congested(route[1], class).is_some_and(|queue| hop.is_over_limit(queue, cx))
-        })
+        let batches = self.backlog.of_hop(1, 0);
+        !batches.is_empty()
+            && (cx.board.congested(route[1], class))
+                .is_some_and(|queue| self.backlog.is_over_limit(&batches, queue, cx))
     }
 
     #[inline]
@@ -298,24 +317,19 @@ impl Transit {
         if self.held == 0 {
             return watch;
         }
-        let oldest = self
-            .hops
-            .iter()
-            .zip(&route[1..])
-            .filter_map(|(hop, &link)| Some((link, hop.position()? + 1)));
-        for (index, (link, head)) in oldest.enumerate() {
+        for (index, (hop, batches)) in self.backlog.hops().enumerate() {
             if self.may_pause || index == watch.links.len() {
                 return Watch::EVERY_STEP;
             }
-            watch.links[index] = link;
-            watch.heads[index] = head;
+            watch.links[index] = route[hop];
+            watch.heads[index] = self.backlog.position(&batches) + 1;
         }
         watch
     }
 
     /// Returns the bytes that wait at the link at this position in the route, or beyond it.
     pub fn held_from(&self, position: usize) -> u64 {
-        self.hops.iter().skip(position - 1).map(|hop| hop.held).sum()
+        self.backlog.hops().filter(|it| it.0 >= position).map(|it| self.backlog.bytes(&it.1)).sum()
     }
 
     /// Takes the QP's bytes out of the queues of its `old` route that are not on the `new` one, and returns how many
@@ -327,57 +341,45 @@ impl Transit {
         class: u8,
         cx: &Context<'_>,
     ) -> u64 {
-        let held = std::mem::take(&mut self.held);
-        for (index, hop) in std::mem::take(&mut self.hops).into_iter().enumerate() {
-            account(&old[index..], class, [hop.held, 0], cx.net, cx.board, Count::add);
-            if let Some(index) = new.iter().skip(1).position(|&it| it == old[index + 1]) {
-                account(&new[index..], class, [0, hop.held], cx.net, cx.board, Count::add);
-                self.held += hop.held;
-                self.hops.resize_with(new.len() - 1, Backlog::default);
-                self.hops[index] = hop;
-            }
-        }
-        held - self.held
+        self.account(old, class, u64::wrapping_neg, cx);
+        self.backlog.move_hops(|hop| Some(new.iter().skip(1).position(|&it| it == old[hop])? + 1));
+        self.account(new, class, std::convert::identity, cx);
+        let kept = self.held_from(1);
+        std::mem::replace(&mut self.held, kept) - kept
     }
 
     /// Takes all the QP's bytes out of the queues, and returns how many those were.
     pub fn clear(&mut self, route: &[LinkId], class: u8, cx: &Context<'_>) -> u64 {
-        for (index, hop) in self.hops.iter().enumerate().filter(|(_, hop)| hop.held > 0) {
-            account(&route[index..], class, [hop.held, 0], cx.net, cx.board, Count::add);
-        }
+        self.account(route, class, u64::wrapping_neg, cx);
         std::mem::take(self).held
     }
+
+    /// Adds all the QP's bytes to the sums of the queues of a `route`, with a `sign`.
+    fn account(&self, route: &[LinkId], class: u8, sign: fn(u64) -> u64, cx: &Context<'_>) {
+        for (hop, batches) in self.backlog.hops() {
+            if cx.net.classes[usize::from(class)].is_lossless {
+                let bytes = self.backlog.bytes(&batches);
+                cx.board.queue(route[hop - 1], class).charged.add(sign(bytes));
+            }
+            cx.board.queue(route[hop], class).holders.add(sign(1));
+        }
+    }
+}
+
+/// Returns whether a lossless `queue` may reach `switch.queue_limit` in this step.
+#[inline]
+fn is_near_limit(queue: &QueueCell, cx: &Context<'_>) -> bool {
+    cx.net.fabric.settings.switch.queue_limit.is_some() && queue.room.get() != u64::MAX
 }
 
 /// Notes that so many bytes are `passing` a link at once, for which it has `counted` so many.
 #[inline]
 fn note_passing(passing: u64, counted: u64, (link, class): (LinkId, u8), cx: &mut Context<'_>) {
     if passing != counted {
-        cx.changes.add(&cx.board.queue(link, class).uncharged, passing.wrapping_sub(counted));
+        cx.change((link, class), Sum::Uncharged, passing.wrapping_sub(counted));
         if passing > counted {
             cx.board.has_uncharged.change_to(link, true);
         }
-    }
-}
-
-/// Has `add` tell the `board` that a QP holds `new` bytes in place of `old` between the first two of these `links`.
-#[inline]
-fn account<'a>(
-    links: &[LinkId],
-    class: u8,
-    [old, new]: [u64; 2],
-    net: &Network<'_>,
-    board: &'a Board,
-    mut add: impl FnMut(&'a Count, u64),
-) {
-    if net.classes[usize::from(class)].is_lossless && old != new {
-        add(&board.queue(links[0], class).charged, new.wrapping_sub(old));
-    }
-    if (old > 0) != (new > 0) {
-        add(
-            &board.queue(links[1], class).holders,
-            u64::from(new > 0).wrapping_sub((old > 0).into()),
-        );
     }
 }
 
