@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bursts::Bursts;
 use crate::clock::Step;
+use crate::hop_set::HopSet;
 use crate::meter::Meter;
 use crate::observations::LateRoundTrips;
 use crate::port_load::PortLoad;
@@ -29,9 +30,11 @@ pub(crate) struct Board {
     queues: Vec<QueueCell>,
     /// Serve: whether each link has a backlog or a pause. If not, its queues' figures mean nothing.
     pub is_congested: Flags,
-    /// Send and settle: whether some thread serves each link.
+    /// Count and close: whether each link is served.
     pub is_listed: Flags,
-    /// Settle: whether QPs have moved more across each link than it has counted, since its rate was last checked.
+    /// Count: whether the bytes of two more steps may cause a pause, for each of the `queues` about which a QP has asked.
+    is_near_xoff: Flags,
+    /// Close: whether QPs have moved more across each link than it has counted, since its rate was last checked.
     pub has_uncharged: Flags,
     /// Send: the bytes of each link's load with which adaptive flowlets begin.
     pub starting: Vec<Stamped>,
@@ -41,9 +44,9 @@ pub(crate) struct Board {
     pub asked: Vec<Stamped>,
     /// Send: under RCCC, how many QPs have bytes to send over each link of a host.
     pub sharers: Vec<Stamped>,
-    /// Settle: the bytes in each shared pool.
+    /// Close: the bytes in each shared pool.
     pub pools: Vec<Count>,
-    /// Settle: the part of those that is in the headroom of paused priority groups, and so leaves the pool free.
+    /// Close: the part of those that is in the headroom of paused priority groups, and so leaves the pool free.
     pub headrooms: Vec<Count>,
     /// Serve: the most bytes that each pool has held.
     pub pool_peaks: Vec<Count>,
@@ -63,7 +66,7 @@ pub(crate) struct Board {
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[repr(C, align(64))]
 pub(crate) struct LinkCell {
-    /// Send: the bytes that are offered to the link. Its total is what the link has sent.
+    /// Count, or send for a NIC's: the bytes that are offered to the link. Its total is what the link has sent.
     pub load: Meter,
     /// The bytes that the link can send in a step.
     pub capacity: u64,
@@ -71,7 +74,7 @@ pub(crate) struct LinkCell {
     pub reverse: LinkId,
     /// Serve: the low bits of the last step in which the link was served.
     pub served_step: StepNumber,
-    /// Send: the queue that is too short for the link to be served.
+    /// Count: the queue that is too short for the link to be served.
     pub random_queue: RandomQueue,
 }
 
@@ -128,17 +131,17 @@ pub(crate) struct QueueCell {
     /// Serve: how many bytes can join in this step without passing that limit.
     pub room: Count,
 
-    /// Send: the class's part of the link's load. The first class has the rest, and counts nothing here.
+    /// The class's part of the link's load. The first class has the rest, and counts nothing here.
     pub load: Meter,
-    /// Settle: the bytes that QPs have left waiting in this step.
+    /// Close: the bytes that QPs have left waiting in this step.
     pub joined: Count,
-    /// Serve and settle: the bytes that QPs have moved across the link in the whole run, less those that it has counted. It may be negative.
+    /// Serve and close: the bytes that QPs have moved across the link in the whole run, less those that it has counted. It may be negative.
     pub uncharged: Count,
-    /// Settle: how many QPs have bytes waiting.
+    /// Close: how many QPs have bytes waiting.
     pub holders: Count,
-    /// Settle: the bytes that have crossed this link and wait at its peer, in one priority group.
+    /// Close: the bytes that have crossed this link and wait at its peer, in one priority group.
     pub charged: Count,
-    /// Send: the last step in which some of the `charged` bytes were beyond the limit of their queue.
+    /// Count: the last step in which some of the `charged` bytes were beyond the limit of their queue.
     pub forced_step: Count,
     /// Serve: the last step for which the watchdog has lifted a pause with a timed XON.
     pub released_step: Count,
@@ -157,10 +160,6 @@ pub(crate) enum Sum {
     Uncharged,
     Holders,
     Charged,
-}
-
-impl Sum {
-    pub const ALL: [Self; 4] = [Self::Joined, Self::Uncharged, Self::Holders, Self::Charged];
 }
 
 impl QueueCell {
@@ -198,6 +197,7 @@ impl Board {
             queues: vec![QueueCell::default(); links * classes],
             is_congested: Flags::new(links),
             is_listed: Flags::new(links),
+            is_near_xoff: Flags::new(links * classes),
             has_uncharged: Flags::new(links),
             starting: vec![Stamped::default(); links],
             last_retry: Count::default(),
@@ -218,6 +218,7 @@ impl Board {
         [self.links.len(), self.queues.len(), self.pools.len()] == [links, links * classes, pools]
             && self.is_congested.has_size(links)
             && self.is_listed.has_size(links)
+            && self.is_near_xoff.has_size(links * classes)
             && self.has_uncharged.has_size(links)
             && [self.asked.len(), self.sharers.len(), self.starting.len()] == [links; 3]
     }
@@ -232,7 +233,7 @@ impl Board {
         let meters = self.links.iter().map(|it| &it.load);
         meters.chain(self.queues.iter().map(|it| &it.load)).for_each(|it| it.expire(last, next));
         let sums = [&self.asked, &self.sharers, &self.starting].into_iter().flatten();
-        sums.chain(self.bursts.iter().map(|it| &it.bytes)).for_each(|it| _ = it.expire(None));
+        sums.chain(self.bursts.iter().map(|it| &it.bytes)).for_each(|it| it.expire(None));
         self.links.iter().for_each(|it| it.served_step.set((next.number as u32).wrapping_sub(1)));
     }
 
@@ -255,7 +256,7 @@ impl Board {
 
     #[inline]
     pub fn queue(&self, link: LinkId, class: u8) -> &QueueCell {
-        &self.queues[usize::from(class) * self.links.len() + link as usize]
+        &self.queues[self.index_of(link, class)]
     }
 
     /// Returns a queue if its link has a backlog or a pause.
@@ -264,16 +265,53 @@ impl Board {
         self.is_congested.get(link).then(|| self.queue(link, class))
     }
 
+    /// Returns the hops of a route with these `links` that may be [congested](Self::congested).
+    #[inline(always)]
+    pub fn congested_hops(&self, links: &[LinkId]) -> HopSet {
+        HopSet::of(links, self.is_congested.reader())
+    }
+
+    /// Iterates over the [congested](Self::congested) queues of these `links`.
+    #[inline]
+    pub fn congested_along(&self, links: &[LinkId], class: u8) -> impl Iterator<Item = &QueueCell> {
+        self.congested_among(self.congested_hops(links), links, class)
+    }
+
+    /// Does as [`Self::congested_along`], for some of the `hops`.
+    #[inline]
+    pub fn congested_among(
+        &self,
+        hops: HopSet,
+        links: &[LinkId],
+        class: u8,
+    ) -> impl Iterator<Item = &QueueCell> {
+        hops.iter(links.len()).filter_map(move |hop| self.congested(links[hop], class))
+    }
+
     /// Returns whether pauses make [`Self::wait_along`] these `links` a guess.
     #[inline]
     pub fn has_pauses(&self, links: &[LinkId], class: u8) -> bool {
-        links.iter().any(|&link| self.congested(link, class).is_some_and(|it| it.was_paused.get()))
+        self.congested_along(links, class).any(|it| it.was_paused.get())
     }
 
     /// Returns how long a small packet would wait on its way over these `links`.
     #[inline]
     pub fn wait_along(&self, links: &[LinkId], class: u8) -> u64 {
-        let queues = links.iter().filter_map(|&link| self.congested(link, class));
-        queues.map(|queue| queue.wait_of_next.get() as u64).sum()
+        self.congested_along(links, class).map(|queue| queue.wait_of_next.get() as u64).sum()
+    }
+
+    #[inline]
+    pub fn is_near_xoff(&self, link: LinkId, class: u8) -> bool {
+        self.is_near_xoff.get(self.index_of(link, class) as u32)
+    }
+
+    #[inline]
+    pub fn set_near_xoff(&self, link: LinkId, class: u8, is_near: bool) {
+        self.is_near_xoff.change_to(self.index_of(link, class) as u32, is_near);
+    }
+
+    #[inline]
+    fn index_of(&self, link: LinkId, class: u8) -> usize {
+        usize::from(class) * self.links.len() + link as usize
     }
 }

@@ -32,29 +32,25 @@ pub(crate) struct Step {
     pub from: Picos,
     pub until: Picos,
     pub length: f64,
-    /// For each of the [`ROUNDS`], the number of the first step after the round that holds this one.
-    pub round_ends: [u64; ROUNDS.len()],
+    /// For each of the [`ROUNDS`], the number of the first step after the round that holds this one. Last comes that of the
+    /// next step.
+    pub ends: [u64; ROUNDS.len() + 1],
 }
 
 impl Step {
     /// Returns the step of this `length` that holds the instant `at`.
     pub fn around(at: Picos, length: Picos) -> Self {
         let from = at - at % length;
-        let round_ends =
-            ROUNDS.map(|round| (from + 1).next_multiple_of(round).div_ceil(length) + 1);
-        Self {
-            number: at / length + 1,
-            from,
-            until: from + length,
-            length: length as f64,
-            round_ends,
-        }
+        let (number, until) = (at / length + 1, from + length);
+        let end_of = |&round: &Picos| (from + 1).next_multiple_of(round).div_ceil(length) + 1;
+        let ends = std::array::from_fn(|it| ROUNDS.get(it).map_or(number + 1, end_of));
+        Self { number, from, until, length: length as f64, ends }
     }
 
     /// Returns how many steps a `round` has left, this one included.
     #[inline]
     pub fn left_of(&self, round: usize) -> u64 {
-        self.round_ends[round] - self.number
+        self.ends[round] - self.number
     }
 
     /// Returns the rest of a `round` as one long step.

@@ -6,7 +6,7 @@ use fabric_model::record::{Event, Record};
 use fabric_model::workload::{Envelope, ReadyMessage};
 use serde::{Deserialize, Serialize};
 
-use crate::batches::Batch;
+use crate::batches::Batches;
 use crate::board::{Board, LinkId, QueueCell};
 use crate::clock::{Picos, Step, time};
 use crate::joins::PieceDelivery;
@@ -76,11 +76,10 @@ pub(crate) struct Context<'a> {
     pub posts: Vec<Post>,
     pub deliveries: Vec<Delivery>,
     pub pieces: Vec<PieceDelivery>,
-    pub batch: Box<Batch>,
+    /// Those of the thread, while it sends or settles.
+    pub batches: Batches,
     /// The bytes that QPs have offered to each link of their routes in this step, if those differ.
     pub forecasts: Vec<u64>,
-    /// The links that this thread has to serve from now on.
-    pub listed: Vec<LinkId>,
     pub signals: Signals,
     /// The bytes that NICs have sent, times the links of their routes.
     pub link_bytes: u64,
@@ -103,9 +102,8 @@ impl<'a> Context<'a> {
             posts: Vec::new(),
             deliveries: Vec::new(),
             pieces: Vec::new(),
-            batch: Box::default(),
+            batches: Batches::default(),
             forecasts: Vec::new(),
-            listed: Vec::new(),
             signals: Signals::default(),
             link_bytes: 0,
             arrived_bytes: 0,
@@ -115,14 +113,6 @@ impl<'a> Context<'a> {
     #[inline]
     pub fn record(&mut self, at: Picos, node: NodeId, event: Event) {
         self.out.records.push(Record { at: time(at), node, event });
-    }
-
-    /// Makes sure that some thread serves `link`.
-    #[inline]
-    pub fn list(&mut self, link: LinkId) {
-        if self.board.is_listed.change_to(link, true) {
-            self.listed.push(link);
-        }
     }
 
     /// Returns how many bytes a timed XON lets the `queue` of a `link` send in this step, which is infinite without one.

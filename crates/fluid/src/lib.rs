@@ -6,15 +6,17 @@
 //!
 //! # One step
 //!
-//! A step has three phases, each of which ends before the next begins (`stepper`). Steps in which nothing happens are skipped.
+//! A step has five phases, each of which ends before the next begins (`stepper`). Steps in which nothing happens are skipped.
 //!
 //! 1. **Send.** Each `host` runs its workload to the end of the step. Its `nic` gives each `qp` the
 //!    feedback that is due, shares its links among them (`arbiter`), and offers their bytes to the links of
 //!    their routes.
-//! 2. **Serve.** Each link that has more bytes than it can send, or a pause, works out which bytes leave,
+//! 2. **Count.** Each `link_shard` adds up the offers to its links. A link is busy if it has more bytes than it can send, or a pause.
+//! 3. **Serve.** Each busy link works out which bytes leave,
 //!    which are lost and how many are marked (`queue`).
-//! 3. **Settle.** Each QP moves its bytes accordingly, delivers the messages that are complete, and sends
+//! 4. **Settle.** Each QP moves its bytes accordingly, delivers the messages that are complete, and sends
 //!    ACKs, CNPs and grants on their way back.
+//! 5. **Close.** Each link shard adds up what QPs have left in its queues, and brings the pools up to date.
 //!
 //! A port whose QPs meet only calm queues does all this once for a whole `round` of up to 100 µs, and then sleeps.
 //!
@@ -22,7 +24,7 @@
 //!
 //! `physics` checks that no link passes more than its rate, and that bytes are conserved.
 //!
-//! QPs and links tell each other all this through the `board`. They only add whole numbers there, and each QP
+//! QPs and links tell each other all this through `batches` and the `board`. They only add whole numbers there, and each QP
 //! has its own random stream, so a run gives one result on any number of threads.
 
 mod arbiter;
@@ -37,9 +39,11 @@ mod context;
 mod corruption;
 mod domain;
 mod groups;
+mod hop_set;
 mod host;
 mod joins;
 mod lane;
+mod link_shard;
 mod links;
 mod meter;
 mod network;

@@ -42,7 +42,8 @@ impl RandomQueue {
     pub fn add(&self, Pieces { bytes, steps, packets }: Pieces, capacity: u64, step: &Step) {
         let share = bytes / (u64::from(steps) * capacity) as i64 as f32;
         let parts = ((1.0 - share) * packets * PARTS_OF_A_PACKET) as u16;
-        self.0.raise_to((step.number + u64::from(steps) - 1) << BITS | u64::from(parts));
+        let word = (step.number + u64::from(steps) - 1) << BITS | u64::from(parts);
+        self.0.set(self.0.get().max(word));
     }
 
     /// Returns its drain time, if the link has this `utilisation` of its `capacity`.

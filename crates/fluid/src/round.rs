@@ -115,7 +115,7 @@ impl Rounds {
         if is_under_way {
             return Some(self.last.into()).filter(fits);
         }
-        (0..ROUNDS.len()).filter(fits).max_by_key(|&round| step.round_ends[round])
+        (0..ROUNDS.len()).filter(fits).max_by_key(|&round| step.ends[round])
     }
 
     /// Notes that the lane sends so many `bytes` in the rest of a `round`, and returns when that ends.

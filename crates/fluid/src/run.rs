@@ -14,11 +14,13 @@ use fabric_model::workload::Workload;
 use fabric_model::{Experiment, ProgressCounters, WorkloadRunner};
 use serde::{Deserialize, Serialize};
 
+use crate::batches::{self, Batches};
 use crate::board::Board;
 use crate::clock::{NEVER, Picos, picos, time};
 use crate::context::{self, Context};
 use crate::domain::{self, Domain};
 use crate::host::Host;
+use crate::link_shard::LinkShard;
 use crate::network::Network;
 use crate::observations::Observations;
 use crate::physics::Physics;
@@ -30,9 +32,6 @@ use crate::snapshot::Snapshot;
 use crate::stepper::Stepper;
 use crate::{snapshot, totals};
 
-/// A shard with a congested link takes part in every step, so a few links are not spread over many shards.
-const MIN_LINKS_PER_SHARD: usize = 16;
-
 /// A run of the fluid engine.
 pub struct Fluid<'a> {
     net: Network<'a>,
@@ -40,6 +39,8 @@ pub struct Fluid<'a> {
     /// The shards of the last call, and the threads that step them.
     team: Option<Team>,
     pool: Pool,
+    /// They are empty between calls, and keep their memory.
+    batches: Vec<Mutex<Batches>>,
 }
 
 /// All that changes during a run. With the run's [`Experiment`], it is a checkpoint. It is saved
@@ -95,7 +96,7 @@ impl<'a> Fluid<'a> {
             last_step: 0,
             physics: Physics::default(),
         };
-        let mut fluid = Self { net, state, team: None, pool: Pool::new(1) };
+        let mut fluid = Self { net, state, team: None, pool: Pool::new(1), batches: Vec::new() };
         fluid.publish_capacities();
         Ok(fluid)
     }
@@ -116,7 +117,7 @@ impl<'a> Fluid<'a> {
         if let Some(before) = state.now.checked_sub(net.step) {
             net.move_to(before);
         }
-        Ok(Self { net, state, team: None, pool: Pool::new(1) })
+        Ok(Self { net, state, team: None, pool: Pool::new(1), batches: Vec::new() })
     }
 
     /// Returns the run's state.
@@ -220,17 +221,23 @@ impl<'a> Fluid<'a> {
         let divide = || Team::new(domain::layout(&self.net.fabric.topology).1, domains, threads);
         let team = &*self.team.get_or_insert_with(divide);
         let mut rest = &mut domains[..];
-        let mut links = busy_links.drain(..);
+        let context = || Context::new(&self.net, board, *now);
         let shard = |(number, &size): (usize, &usize)| {
             let domains = rest.split_off_mut(..size).expect("each domain is in one shard");
-            let mut shard = Shard::new(team, number, domains, Context::new(&self.net, board, *now));
-            let share = links.len().div_ceil(team.sizes.len() - number).max(MIN_LINKS_PER_SHARD);
-            links.by_ref().take(share).for_each(|link| shard.adopt(link));
-            Mutex::new(shard)
+            Mutex::new(Shard::new(team, number, domains, context()))
         };
         let shards = team.sizes.iter().enumerate().map(shard).collect();
-        drop(links);
-        let mut stepper = Stepper { team, shards, pool: &mut self.pool, board, physics, last_step };
+        let mut link_shards = Vec::from_iter((0..threads).map(|it| LinkShard::new(it, context())));
+        for link in busy_links.drain(..) {
+            link_shards[batches::shard_of(link.id, threads)].links.push(link);
+        }
+        let link_shards = link_shards.into_iter().map(Mutex::new).collect();
+        if self.batches.len() != threads {
+            self.batches = (0..threads).map(|_| Mutex::new(Batches::new(threads))).collect();
+        }
+        let (pool, batches) = (&mut self.pool, &mut self.batches[..]);
+        let mut stepper =
+            Stepper { team, shards, link_shards, batches, pool, board, physics, last_step };
         (*now, *next_event) = stepper.run(*next_event, until, &self.net);
         let (mut signals, mut contexts) = (Signals::default(), Vec::new());
         for shard in &mut stepper.shards {
@@ -238,6 +245,11 @@ impl<'a> Fluid<'a> {
             signals.add(shard.cx.signals);
             *link_bytes += shard.cx.link_bytes;
             *arrived_bytes += shard.cx.arrived_bytes;
+            contexts.push(&mut shard.cx);
+        }
+        for shard in &mut stepper.link_shards {
+            let shard = shard.get_mut().expect("a panic ends the run");
+            signals.add(shard.cx.signals);
             busy_links.append(&mut shard.links);
             contexts.push(&mut shard.cx);
         }

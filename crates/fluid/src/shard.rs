@@ -1,4 +1,4 @@
-//! A shard is a run of consecutive domains, with the links that their QPs have congested. One thread at a time steps it.
+//! A shard is a run of consecutive domains. One thread at a time steps it.
 
 use std::sync::{Mutex, MutexGuard};
 
@@ -10,7 +10,6 @@ use fabric_model::prefetch;
 use crate::clock::{NEVER, Picos, SLOT, Step, picos};
 use crate::context::{Context, Delivery};
 use crate::domain::{Domain, Place};
-use crate::queue::BusyLink;
 use crate::shared::{Count, Flag};
 use crate::sweep::Sweep;
 
@@ -43,9 +42,8 @@ pub(crate) struct Team {
 pub(crate) struct ShardState {
     /// When it next has something to do, its mail included.
     pub next_event: Count,
-    /// The events of workloads and the NICs of its last step, and the links that it serves.
+    /// The events of workloads and the NICs of its last step.
     pub work: Count,
-    pub links: Count,
     pub has_mail: Flag,
     mail: Mutex<Mail>,
 }
@@ -103,7 +101,6 @@ pub(crate) struct Shard<'a> {
     number: usize,
     pub cx: Context<'a>,
     domains: &'a mut [Domain],
-    pub links: Vec<BusyLink>,
     /// When each domain next has something to do, and those that have in this step.
     next_events: Vec<Picos>,
     due: Vec<usize>,
@@ -124,19 +121,12 @@ impl<'a> Shard<'a> {
             number,
             cx,
             domains,
-            links: Vec::new(),
             next_events,
             due: Vec::new(),
             nics: Sweep::new(is_large),
             is_large,
             outgoing: Vec::new(),
         }
-    }
-
-    /// Takes on a link that was congested before this call.
-    pub fn adopt(&mut self, link: BusyLink) {
-        self.links.push(link);
-        self.state().next_event.set(0);
     }
 
     fn state(&self) -> &'a ShardState {
@@ -149,7 +139,6 @@ impl<'a> Shard<'a> {
         let (state, mut events) = (self.state(), 0);
         let cx = &mut self.cx;
         cx.forecasts.clear();
-        cx.swap_batch();
         self.due.clear();
         self.due.extend((0..self.domains.len()).filter(|&it| self.next_events[it] < cx.step.until));
         self.nics.clear();
@@ -164,40 +153,15 @@ impl<'a> Shard<'a> {
             domain.post(cx);
             self.nics.send((index, position + 1 == self.due.len()), self.domains, cx);
         }
-        cx.make_offers();
-        cx.swap_batch();
-        self.links.extend(cx.listed.iter().map(|&link| BusyLink::new(link, cx)));
-        cx.listed.clear();
         state.next_event.set(NEVER);
         state.work.set(events + self.nics.len() as u64);
-        state.links.set(self.links.len() as u64);
-    }
-
-    pub fn serve(&mut self) {
-        for index in 0..self.links.len() {
-            for (stage, ahead) in [(0, 4), (1, 2)].into_iter().filter(|_| self.is_large) {
-                self.links.get(index + ahead).inspect(|it| it.prefetch(stage, &self.cx));
-            }
-            self.links[index].serve(&mut self.cx);
-        }
     }
 
     pub fn settle(&mut self) {
-        self.cx.swap_batch();
         self.nics.settle(self.domains, &mut self.cx);
-        self.cx.make_changes();
-        self.cx.swap_batch();
         self.deliver_pieces();
         for &index in &self.due {
             self.next_events[index] = self.domains[index].next_event();
-        }
-        let mut index = 0;
-        while index < self.links.len() {
-            if self.links[index].settle(&mut self.cx) {
-                index += 1;
-            } else {
-                self.links.swap_remove(index);
-            }
         }
         self.end_step();
     }
@@ -227,7 +191,7 @@ impl<'a> Shard<'a> {
     pub fn end_step(&mut self) {
         self.post_mail();
         let of_domains = self.next_events.iter().copied().min().unwrap_or(NEVER);
-        self.state().next_event.lower_to(if self.links.is_empty() { of_domains } else { 0 });
+        self.state().next_event.lower_to(of_domains);
     }
 
     /// Handles the events that the last `step` of a slot has made due within itself. The next step could not date them back.

@@ -3,7 +3,7 @@
 //! In any one phase of a step a number is either read or written, and writers only add or store equal
 //! values. Barriers separate the phases. So relaxed atomics suffice, and their order changes no result.
 
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 
 use serde::{Deserialize, Serialize};
@@ -53,7 +53,14 @@ impl Flags {
 
     #[inline]
     pub fn get(&self, index: u32) -> bool {
-        self.0[index as usize / 64].get() >> (index % 64) & 1 == 1
+        self.reader()(index)
+    }
+
+    /// Returns a function that does as [`Self::get`], and keeps the place of the flags in registers.
+    #[inline(always)]
+    pub fn reader(&self) -> impl Fn(u32) -> bool {
+        let words = &self.0[..];
+        move |index| words[index as usize / 64].get() >> (index % 64) & 1 == 1
     }
 
     /// Clears all flags, and iterates over the indexes of those that were set. No other thread may be using them.
@@ -119,8 +126,6 @@ impl Count {
 
 /// A sum of bytes that holds the number of the step or round that it last counted for, so nobody has to clear it.
 /// It has only the low bits of that number, so it must [expire](Self::expire) before those come round again.
-///
-/// Its operations have one order. Of threads that each add to one sum and then read others, one sees everything.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Stamped(Count);
 
@@ -128,51 +133,41 @@ impl Stamped {
     const BITS: u32 = 38;
     const BYTES: u64 = (1 << Self::BITS) - 1;
 
-    /// Adds `bytes` to the sum that has this `stamp`. Returns that sum, and the older one that it has replaced, if any.
+    /// Adds `bytes` to the sum that has this `stamp`, which replaces any older one.
     #[inline]
-    pub fn add(&self, stamp: u64, bytes: u64) -> (u64, u64) {
-        let sum = |old| Self::bytes_of(old, stamp) + bytes;
-        let (Ok(old) | Err(old)) =
-            self.0.0.fetch_update(SeqCst, Relaxed, |old| Some(stamp << Self::BITS | sum(old)));
-        (sum(old), (old & Self::BYTES) - Self::bytes_of(old, stamp))
+    pub fn add(&self, stamp: u64, bytes: u64) {
+        _ = self.0.0.fetch_update(Relaxed, Relaxed, |old| Some(Self::after(old, stamp, bytes)));
     }
 
-    /// Does as [`Self::add`], if no other thread writes the sum in this phase. Returns only the older sum.
+    /// Does as [`Self::add`], if no other thread writes the sum in this phase.
     #[inline]
-    pub fn add_alone(&self, stamp: u64, bytes: u64) -> u64 {
-        let old = self.0.get();
-        self.0.set(stamp << Self::BITS | (Self::bytes_of(old, stamp) + bytes));
-        (old & Self::BYTES) - Self::bytes_of(old, stamp)
+    pub fn add_alone(&self, stamp: u64, bytes: u64) {
+        self.0.set(Self::after(self.0.get(), stamp, bytes));
+    }
+
+    #[inline]
+    fn after(word: u64, stamp: u64, bytes: u64) -> u64 {
+        stamp << Self::BITS | (Self::bytes_of(word, stamp) + bytes)
     }
 
     /// Every sum must be given to [`Self::expire`] whenever a run enters another period of so many steps.
     pub const PERIOD: u64 = 1 << (u64::BITS - Self::BITS - 2);
 
-    /// Clears the sum and returns it, unless it has the stamp that is `kept`.
-    pub fn expire(&self, kept: Option<u64>) -> u64 {
-        if kept.is_some_and(|it| self.get(it) > 0) {
-            return 0;
+    /// Clears the sum, unless it has the stamp that is `kept`.
+    pub fn expire(&self, kept: Option<u64>) {
+        if kept.is_none_or(|it| self.get(it) == 0) {
+            self.0.set(0);
         }
-        self.0.0.swap(0, Relaxed) & Self::BYTES
-    }
-
-    /// Returns the sum, whatever its stamp.
-    #[inline]
-    pub fn latest(&self) -> u64 {
-        self.0.get() & Self::BYTES
     }
 
     #[inline]
     pub fn get(&self, stamp: u64) -> u64 {
-        Self::bytes_of(self.0.0.load(SeqCst), stamp)
+        Self::bytes_of(self.0.get(), stamp)
     }
 
     #[inline]
     fn bytes_of(word: u64, stamp: u64) -> u64 {
-        std::hint::select_unpredictable(
-            word & !Self::BYTES == stamp << Self::BITS,
-            word & Self::BYTES,
-            0,
-        )
+        let bytes = word ^ stamp << Self::BITS;
+        std::hint::select_unpredictable(bytes <= Self::BYTES, bytes, 0)
     }
 }

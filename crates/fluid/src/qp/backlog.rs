@@ -7,16 +7,21 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use fabric_model::prefetch;
+use fabric_model::{prefetch_lines, prefetch_start};
 use serde::{Deserialize, Serialize};
 
 use crate::board::{PLACES, Position, QueueCell};
 use crate::context::Context;
+use crate::hop_set::HopSet;
 
 /// The batches of all queues, in the order of the route and then of their age. Most QPs have bytes in only one queue,
 /// so a visit reads only the two ends of this list.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(super) struct Backlog(VecDeque<Batch>);
+pub(super) struct Backlog {
+    batches: VecDeque<Batch>,
+    /// The hops that may have any.
+    pub holding: HopSet,
+}
 
 /// The indexes of the batches that wait in one queue.
 pub(super) type Batches = Range<usize>;
@@ -61,14 +66,18 @@ impl Backlog {
     /// Returns the batches of a `hop`, if those of earlier hops end at `start`.
     #[inline]
     pub fn of_hop(&self, hop: usize, start: usize) -> Batches {
-        let is_there = |it: Option<&Batch>| it.is_some_and(|it| it.hop as usize == hop);
-        if !is_there(self.0.get(start)) {
+        if !self.holding.contains(hop) {
             start..start
-        } else if is_there(self.0.back()) {
-            start..self.0.len()
+        } else if self.holding.ends_with(hop) {
+            start..self.batches.len()
         } else {
-            start..self.0.partition_point(|it| it.hop as usize <= hop)
+            start..self.end_of(hop)
         }
+    }
+
+    #[inline(never)]
+    fn end_of(&self, hop: usize) -> usize {
+        self.batches.partition_point(|it| it.hop as usize <= hop)
     }
 
     /// Iterates over the hops that have any batches, with those.
@@ -76,7 +85,7 @@ impl Backlog {
     pub fn hops(&self) -> impl Iterator<Item = (usize, Batches)> {
         let mut start = 0;
         std::iter::from_fn(move || {
-            let hop = self.0.get(start)?.hop as usize;
+            let hop = self.batches.get(start)?.hop as usize;
             let batches = self.of_hop(hop, start);
             start = batches.end;
             Some((hop, batches))
@@ -86,29 +95,30 @@ impl Backlog {
     /// Adds a `batch` as the newest of the `batches` of its queue.
     #[inline]
     pub fn join(&mut self, batches: &mut Batches, batch: Batch) {
-        if self.0.is_empty() {
+        if self.batches.is_empty() {
             // An empty ring buffer starts again at its first slot, so that a few batches share a cache line.
-            self.0.clear();
+            self.batches.clear();
         }
-        if batches.end == self.0.len() {
-            self.0.push_back(batch);
+        if batches.end == self.batches.len() {
+            self.batches.push_back(batch);
         } else {
-            self.0.insert(batches.end, batch);
+            self.batches.insert(batches.end, batch);
         }
         batches.end += 1;
+        self.holding.set(batch.hop as usize, true);
     }
 
     /// Returns the position of the oldest of these `batches`.
     #[inline]
     pub fn position(&self, batches: &Batches) -> Position {
-        self.0[batches.start].position()
+        self.batches[batches.start].position()
     }
 
     /// Returns the bytes of these `batches` that are before the `head` of their queue.
     #[inline]
     pub fn due(&self, batches: &Batches, head: Position) -> u64 {
         let mut bytes = 0;
-        for batch in batches.clone().map(|it| self.0[it]) {
+        for batch in batches.clone().map(|it| self.batches[it]) {
             bytes += batch.before(head);
             if batch.position() / PLACES >= head / PLACES {
                 break;
@@ -127,8 +137,8 @@ impl Backlog {
     #[inline]
     pub fn release(&mut self, batches: &mut Batches, head: Position) -> (u64, f32) {
         let (mut released, mut marked, mut whole) = (0, 0.0, batches.start);
-        while whole < batches.end && self.0[whole].position() < head {
-            let batch = &mut self.0[whole];
+        while whole < batches.end && self.batches[whole].position() < head {
+            let batch = &mut self.batches[whole];
             let bytes = batch.before(head);
             released += bytes;
             marked += bytes as u32 as f32 * batch.marking;
@@ -139,10 +149,13 @@ impl Backlog {
             }
             whole += 1;
         }
+        if whole > batches.start {
+            self.holding.set(self.batches[batches.start].hop as usize, whole < batches.end);
+        }
         if batches.start == 0 {
-            (0..whole).for_each(|_| _ = self.0.pop_front());
+            (0..whole).for_each(|_| _ = self.batches.pop_front());
         } else if whole > batches.start {
-            self.0.drain(batches.start..whole);
+            self.batches.drain(batches.start..whole);
         }
         batches.end -= whole - batches.start;
         (released, marked)
@@ -150,8 +163,11 @@ impl Backlog {
 
     /// Gives the batches of each hop the one to which it is `moved`, and drops them if there is none.
     pub fn move_hops(&mut self, moved: impl Fn(usize) -> Option<usize>) {
-        self.0.retain_mut(|it| moved(it.hop as usize).map(|hop| it.hop = hop as u32).is_some());
-        self.0.make_contiguous().sort_by_key(|it| it.hop);
+        self.batches
+            .retain_mut(|it| moved(it.hop as usize).map(|hop| it.hop = hop as u32).is_some());
+        self.batches.make_contiguous().sort_by_key(|it| it.hop);
+        self.holding = HopSet::default();
+        self.batches.iter().for_each(|it| self.holding.set(it.hop as usize, true));
     }
 
     /// Returns whether the newest of these `batches` is beyond the limit of their `queue`, at the start of a step.
@@ -160,15 +176,22 @@ impl Backlog {
         if batches.is_empty() || cx.net.fabric.settings.switch.queue_limit.is_none() {
             return false;
         }
-        let step = self.0[batches.end - 1].position() / PLACES;
+        let step = self.batches[batches.end - 1].position() / PLACES;
         step >= queue.over_limit_step.get()
             || (step + 1 == cx.step.number && queue.joined.get() > queue.room.get())
     }
 
     #[inline]
     pub fn prefetch(&self) {
-        let Some(last) = self.0.len().checked_sub(1) else { return };
-        [0, last.min(2), last].into_iter().for_each(|it| prefetch(&self.0[it].place));
+        let (older, newer) = self.batches.as_slices();
+        if !older.is_empty() {
+            prefetch_lines(&older[0], 0..2);
+            prefetch_start(if newer.is_empty() {
+                &older[older.len()..]
+            } else {
+                &newer[newer.len()..]
+            });
+        }
     }
 }
 

@@ -58,8 +58,7 @@ impl Qp {
     /// Starts loading the congested queues of the route.
     #[inline]
     fn prefetch_queues(&self, cx: &Context<'_>) {
-        let queues = self.route.data.iter().filter_map(|&it| cx.board.congested(it, self.class));
-        queues.for_each(|queue| prefetch(&queue.head));
+        cx.board.congested_along(&self.route.data, self.class).for_each(|it| prefetch(&it.head));
     }
 
     /// Starts loading what the QP's fields point to, before its bytes arrive.

@@ -40,8 +40,7 @@ impl Qp {
     /// Returns what the QP would send in a round, or `None` if feedback may soon change that.
     #[inline]
     pub fn calm_demand(&self, cx: &Context<'_>) -> Option<Demand> {
-        let mut queues =
-            self.route.data.iter().filter_map(|&it| cx.board.congested(it, self.class));
+        let mut queues = cx.board.congested_along(&self.route.data, self.class);
         let is_calm = queues.all(|queue| queue.is_calm.get() && !self.reads_acks)
             && self.recovery.as_ref().is_none_or(|it| it.is_over())
             && self.credit.is_none()
@@ -225,7 +224,7 @@ impl Qp {
             let in_step = sent / round.map_or(1, |it| cx.step.left_of(it));
             route[1..]
                 .iter()
-                .for_each(|&it| _ = cx.board.starting[it as usize].add(cx.step.number, in_step));
+                .for_each(|&it| cx.board.starting[it as usize].add(cx.step.number, in_step));
         }
         match round {
             Some(round) if sent > 0 => {

@@ -13,6 +13,11 @@ use super::backlog::{Backlog, Batch};
 use crate::batches::Ingress;
 use crate::board::{LinkId, PLACES, Position, QueueCell, Sum};
 use crate::context::Context;
+use crate::hop_set::HopSet;
+use crate::meter::Span;
+
+/// An entry of [`Context::forecasts`] has this bit if the QP has asked whether the link before is near its XOFF threshold.
+const HAS_ASKED: u64 = 1 << 63;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Transit {
@@ -22,13 +27,13 @@ pub(super) struct Transit {
     is_uneven: bool,
     /// Whether the QP has to see in the next step if its bytes call for a pause.
     may_pause: bool,
-    /// Whether the bytes that were offered unevenly in this step may be enough to cause a pause.
+    /// Whether the bytes that were last offered unevenly may be enough to cause a pause.
     is_near_xoff: bool,
     /// Whether the bytes of this step were offered for a whole round. No queue holds those.
     is_for_round: bool,
     /// What makes the places of this QP's batches differ from those of others.
     salt: u32,
-    /// Where [`Context::forecasts`] has this step's uneven offers, or 0. The entry before them answers `is_near_xoff`.
+    /// One more than the index of this step's uneven offers in [`Context::forecasts`], or 0.
     forecasts: u32,
     backlog: Backlog,
 }
@@ -122,19 +127,18 @@ impl Transit {
     /// Offers each link of `route` the bytes that should reach it, if the NIC has `sent` so many.
     #[inline]
     pub fn offer(&mut self, route: &[LinkId], class: u8, sent: u64, cx: &mut Context<'_>) {
-        let holds_back =
-            |&link| cx.board.congested(link, class).is_some_and(|it| it.next_passing.get() < 1.0);
-        self.is_uneven = self.held > 0 || (sent > 0 && route[1..].iter().any(holds_back));
-        self.may_pause = false;
-        if sent > 0 {
-            cx.offer_to_own(route[0], class, None, sent);
+        (self.is_uneven, self.may_pause) = (false, false);
+        if sent == 0 && self.held == 0 {
+            return;
         }
-        if self.is_uneven {
-            return self.offer_unevenly(route, class, sent, cx);
+        cx.offer_to_own(route[0], class, Span::STEP, sent);
+        let hops = cx.board.congested_hops(route).without_first();
+        let mut queues = cx.board.congested_among(hops, route, class);
+        if self.held > 0 || queues.any(|it| it.next_passing.get() < 1.0) {
+            self.is_uneven = true;
+            return self.offer_unevenly((route, hops), class, sent, cx);
         }
-        if sent > 0 {
-            route[1..].iter().for_each(|&link| cx.offer(link, class, None, sent));
-        }
+        route[1..].iter().for_each(|&link| cx.offer(link, class, Span::STEP, sent));
     }
 
     /// Offers the links of `route` the bytes that the NIC has `sent` for the rest of a `round`.
@@ -147,41 +151,40 @@ impl Transit {
         cx: &mut Context<'_>,
     ) {
         self.is_for_round = true;
-        let bytes = sent / cx.step.left_of(round);
-        cx.offer_to_own(route[0], class, Some(round), bytes);
-        route[1..].iter().for_each(|&link| cx.offer(link, class, Some(round), bytes));
+        let (span, bytes) = (Span::of_round(round), sent / cx.step.left_of(round));
+        cx.offer_to_own(route[0], class, span, bytes);
+        route[1..].iter().for_each(|&link| cx.offer(link, class, span, bytes));
     }
 
+    /// The `congested` hops of the `route` may hold back some of the `bytes`, and earlier ones may be released.
     fn offer_unevenly(
         &mut self,
-        route: &[LinkId],
+        (route, congested): (&[LinkId], HopSet),
         class: u8,
         mut bytes: u64,
         cx: &mut Context<'_>,
     ) {
         let is_lossless = cx.net.classes[usize::from(class)].is_lossless;
-        let (answer, mut batches) = (cx.forecasts.len() as u32, 0..0);
-        cx.forecasts.push(0);
-        self.forecasts = answer + 1;
+        let (hops, mut batches) = (congested.union(self.backlog.holding), 0..0);
+        self.forecasts = cx.forecasts.len() as u32 + 1;
         for (hop, &[before, link]) in (1..).zip(route.array_windows()) {
-            cx.forecasts.push(bytes);
-            if bytes > 0 {
-                cx.offer(link, class, None, bytes);
+            cx.offer(link, class, Span::STEP, bytes);
+            let forecast = cx.forecasts.push_mut(bytes);
+            if !hops.contains(hop) {
+                continue;
             }
             batches = self.backlog.of_hop(hop, batches.end);
             let Some(queue) = cx.board.congested(link, class) else {
                 bytes += self.backlog.bytes(&batches);
                 continue;
             };
-            let may_pause = !batches.is_empty() && queue.may_pause.get();
-            let answer = (bytes > 0 && is_lossless).then_some(answer);
-            if may_pause || answer.is_some() {
-                cx.check(Ingress { link: before, class, may_pause, answer });
-            }
-            if may_pause && self.backlog.is_over_limit(&batches, queue, cx) {
-                cx.board.queue(before, class).forced_step.set(cx.step.number);
-                cx.list(before);
-                self.may_pause = true;
+            let (may_pause, asks) =
+                (!batches.is_empty() & queue.may_pause.get(), (bytes > 0) & is_lossless);
+            *forecast |= u64::from(asks) * HAS_ASKED;
+            if may_pause | asks {
+                let is_forced = may_pause & self.backlog.is_over_limit(&batches, queue, cx);
+                cx.check(Ingress { link: before, class, may_pause, is_forced });
+                self.may_pause |= is_forced;
             }
             bytes = self.backlog.due(&batches, queue.next_head.get())
                 + part(bytes, queue.next_passing.get());
@@ -200,7 +203,8 @@ impl Transit {
         cx: &mut Context<'_>,
     ) {
         let mut is_clear = self.held == 0 && !self.is_uneven;
-        for queue in route[1..].iter().filter_map(|&link| cx.board.congested(link, class)) {
+        let hops = cx.board.congested_hops(route).without_first();
+        for queue in cx.board.congested_among(hops, route, class) {
             is_clear &= queue.passing.get() >= 1.0;
             passage.mark(queue);
             passage.wait += queue.wait.get();
@@ -208,13 +212,13 @@ impl Transit {
             passage.lead += queue.drain_time.get().min(cx.step.length as f32);
         }
         if !std::mem::take(&mut self.is_for_round) && !is_clear {
-            self.advance_through_queues(route, class, passage, random, cx);
+            self.advance_through_queues((route, hops), class, passage, random, cx);
         }
     }
 
     fn advance_through_queues(
         &mut self,
-        route: &[LinkId],
+        (route, congested): (&[LinkId], HopSet),
         class: u8,
         passage: &mut Passage,
         random: &mut Random,
@@ -224,26 +228,31 @@ impl Transit {
             self.salt = random.bits() as u32;
         }
         let forecasts = (std::mem::take(&mut self.forecasts) as usize).checked_sub(1);
-        if let Some(answer) = forecasts {
-            self.is_near_xoff = cx.forecasts[answer] > 0;
-        }
+        self.is_near_xoff &= forecasts.is_none();
         let (sent, is_lossless) = (passage.arrived, cx.net.classes[usize::from(class)].is_lossless);
         // A mark travels with its packet, so it reaches the receiver only after all later queues.
         passage.marking = 0.0;
-        let mut batches = 0..0;
+        let (hops, mut batches) = (congested.union(self.backlog.holding), 0..0);
+        let mut joins_full_switch = false;
         for (hop, &[before, link]) in (1..).zip(route.array_windows()) {
+            let (forecast, arriving) =
+                (forecasts.map_or(sent, |it| cx.forecasts[it + hop - 1]), passage.arrived);
+            if !hops.contains(hop) & (forecast == arriving) {
+                continue;
+            }
+            self.is_near_xoff |= (forecast >= HAS_ASKED) & cx.board.is_near_xoff(before, class);
             batches = self.backlog.of_hop(hop, batches.end);
-            let (was_held, arriving) = (!batches.is_empty(), passage.arrived);
-            let offered = forecasts.map_or(sent, |it| cx.forecasts[it + hop]);
+            let (was_held, offered) = (!batches.is_empty(), forecast & !HAS_ASKED);
             if !was_held && arriving == 0 && offered == 0 {
                 continue;
             }
             let queue = cx.board.congested(link, class);
             let head = queue.map_or(Position::MAX, |it| it.head.get());
-            let (released, mut staying) = (self.backlog.release(&mut batches, head), 0);
+            let released = self.backlog.release(&mut batches, head);
+            let (mut staying, mut uncharged) = (0, arriving.wrapping_sub(offered));
             if let Some(queue) = queue {
                 let (passing, place) = self.passing(hop, [arriving, offered], queue, cx);
-                note_passing(passing, part(offered, queue.passing.get()), (link, class), cx);
+                uncharged = passing.wrapping_sub(part(offered, queue.passing.get()));
                 let earlier_marking = passage.marking;
                 passage.leave(passing, released);
                 passage.mark(queue);
@@ -257,23 +266,20 @@ impl Transit {
                     cx.change((link, class), Sum::Joined, staying);
                     let batch = Batch::new(hop, cx.step.number, place, staying, earlier_marking);
                     self.backlog.join(&mut batches, batch);
-                    self.may_pause |= queue.may_pause.get()
-                        && (self.is_near_xoff || !self.is_uneven || is_near_limit(queue, cx));
+                    joins_full_switch |= queue.may_pause.get();
+                    self.may_pause |= is_near_limit(queue, cx) & queue.may_pause.get();
                 }
             } else {
-                note_passing(arriving, offered, (link, class), cx);
                 passage.leave(arriving, released);
             }
-            if staying != released.0 {
-                self.held = self.held + staying - released.0;
-                if is_lossless {
-                    cx.change((before, class), Sum::Charged, staying.wrapping_sub(released.0));
-                }
-                if was_held == batches.is_empty() {
-                    cx.change((link, class), Sum::Holders, if was_held { u64::MAX } else { 1 });
-                }
-            }
+            let growth = staying.wrapping_sub(released.0);
+            self.held = self.held.wrapping_add(growth);
+            cx.change((link, class), Sum::Uncharged, uncharged);
+            cx.change((before, class), Sum::Charged, growth * u64::from(is_lossless));
+            let holders = u64::from(!batches.is_empty()).wrapping_sub(was_held.into());
+            cx.change((link, class), Sum::Holders, holders);
         }
+        self.may_pause |= joins_full_switch & (self.is_near_xoff | !self.is_uneven);
     }
 
     /// Returns how many of the bytes that are `arriving` pass the `queue` of a `hop` at once, if it was `offered` so many.
@@ -370,17 +376,6 @@ impl Transit {
 #[inline]
 fn is_near_limit(queue: &QueueCell, cx: &Context<'_>) -> bool {
     cx.net.fabric.settings.switch.queue_limit.is_some() && queue.room.get() != u64::MAX
-}
-
-/// Notes that so many bytes are `passing` a link at once, for which it has `counted` so many.
-#[inline]
-fn note_passing(passing: u64, counted: u64, (link, class): (LinkId, u8), cx: &mut Context<'_>) {
-    if passing != counted {
-        cx.change((link, class), Sum::Uncharged, passing.wrapping_sub(counted));
-        if passing > counted {
-            cx.board.has_uncharged.change_to(link, true);
-        }
-    }
 }
 
 #[inline]

@@ -1,0 +1,146 @@
+//! A link shard is a fixed part of the links. One thread at a time counts what QPs have [told](crate::batches) them, and
+//! serves those that are busy.
+
+use fabric_model::{prefetch, prefetch_to_write};
+
+use crate::batches::{Batch, Batches, Change, Ingress, Offer};
+use crate::board::{Board, LinkId, Sum};
+use crate::clock::Step;
+use crate::context::Context;
+use crate::queue::BusyLink;
+
+/// The cache lines of an item of a list are asked for so many items in advance.
+const AHEAD: usize = 16;
+
+/// A shard with fewer busy links than this finds them in the cache.
+const MIN_PREFETCHED_LINKS: usize = 32;
+
+#[repr(align(128))]
+pub(crate) struct LinkShard<'a> {
+    number: usize,
+    pub cx: Context<'a>,
+    pub links: Vec<BusyLink>,
+    /// The links that have become busy in this step.
+    listed: Vec<LinkId>,
+}
+
+/// Lets `act` handle each of the `items`, some time after it has been given to `prefetch`.
+#[inline(always)]
+fn for_each<T: Copy>(items: &[T], prefetch: impl Fn(T), mut act: impl FnMut(T)) {
+    let (first, later) = items.split_at(items.len().min(AHEAD));
+    first.iter().for_each(|&it| prefetch(it));
+    for (&item, &later) in items.iter().zip(later) {
+        prefetch(later);
+        act(item);
+    }
+    items[later.len()..].iter().for_each(|&it| act(it));
+}
+
+/// Makes sure that a `link` is served.
+#[inline]
+fn list(link: LinkId, listed: &mut Vec<LinkId>, board: &Board) {
+    if board.is_listed.change_to(link, true) {
+        listed.push(link);
+    }
+}
+
+impl<'a> LinkShard<'a> {
+    pub fn new(number: usize, cx: Context<'a>) -> Self {
+        Self { number, cx, links: Vec::new(), listed: Vec::new() }
+    }
+
+    /// Counts the offers of a `step`. A link becomes busy if it has more than it can send, or must pause.
+    pub fn count(&mut self, step: Step, batches: &[&Batches]) {
+        self.cx.step = step;
+        for batch in batches.iter().map(|it| it.for_shard(self.number)) {
+            Self::count_offers(batch, &step, &mut self.listed, self.cx.board);
+            Self::check_ingresses(batch, &mut self.listed, &self.cx);
+        }
+        let board = self.cx.board;
+        let prefetch = |link| prefetch(&board.queue(link, 0).uncharged);
+        for_each(&self.listed, prefetch, |link| self.links.push(BusyLink::new(link, &self.cx)));
+        self.listed.clear();
+    }
+
+    #[inline(never)]
+    fn count_offers(batch: &Batch, step: &Step, listed: &mut Vec<LinkId>, board: &Board) {
+        let cells = &board.links[..];
+        let prefetch = |link: LinkId| prefetch_to_write(cells, link as usize);
+        let add = |Offer { link, class, span, bytes }| {
+            if class > 0 {
+                board.queue(link, class).load.add(step, span, bytes);
+            }
+            let cell = &cells[link as usize];
+            cell.load.add(step, span, bytes);
+            // Each QP rounds its bytes, so a few too many do not count.
+            let is_overloaded = cell.load.in_step(step) > cell.capacity + cell.capacity / 1024;
+            // Many offers go to busy links, so a branch on the load alone would be unpredictable.
+            if is_overloaded & !board.is_listed.get(link) {
+                list(link, listed, board);
+            }
+        };
+        for_each(&batch.offers, |it| prefetch(it.link), add);
+        let add = |(link, pieces): (LinkId, _)| {
+            let cell = &cells[link as usize];
+            cell.random_queue.add(pieces, cell.capacity, step);
+        };
+        for_each(&batch.pieces, |it| prefetch(it.0), add);
+    }
+
+    #[inline(never)]
+    fn check_ingresses(batch: &Batch, listed: &mut Vec<LinkId>, cx: &Context<'_>) {
+        let (net, board) = (cx.net, cx.board);
+        let prefetch = |it: Ingress| {
+            prefetch(&board.queue(it.link, it.class).charged);
+            prefetch(&net.link(it.link).xoff);
+        };
+        let check = |Ingress { link: id, class, may_pause, is_forced }| {
+            let (link, queue) = (net.link(id), board.queue(id, class));
+            let is_above = |more| net.above_xoff(link, queue.charged.get() + more, board) > 0.0;
+            let is_near = is_above(2 * link.capacity as i64 as u64);
+            board.set_near_xoff(id, class, is_near);
+            if is_forced {
+                queue.forced_step.set(cx.step.number);
+            }
+            if is_forced || (is_near && may_pause && is_above(0)) {
+                list(id, listed, board);
+            }
+        };
+        for_each(&batch.ingresses, prefetch, check);
+    }
+
+    pub fn serve(&mut self) {
+        let is_large = self.links.len() >= MIN_PREFETCHED_LINKS;
+        for index in 0..self.links.len() {
+            for (stage, ahead) in [(0, 4), (1, 2)].into_iter().filter(|_| is_large) {
+                self.links.get(index + ahead).inspect(|it| it.prefetch(stage, &self.cx));
+            }
+            self.links[index].serve(&mut self.cx);
+        }
+    }
+
+    /// Counts the bytes that QPs have moved, and lets go of the links that are no longer busy.
+    pub fn close(&mut self, batches: &[&Batches]) {
+        let board = self.cx.board;
+        let count = |it: Change| board.queue(it.link, it.class).sum(it.sum);
+        let prefetch = |it| prefetch_to_write(std::slice::from_ref(count(it)), 0);
+        let add = |change: Change| {
+            count(change).add_alone(change.amount);
+            let is_uncharged = matches!(change.sum, Sum::Uncharged) & (change.amount as i64 > 0);
+            if is_uncharged & !board.has_uncharged.get(change.link) {
+                board.has_uncharged.change_to(change.link, true);
+            }
+        };
+        for batch in batches.iter().map(|it| it.for_shard(self.number)) {
+            for_each(&batch.changes, prefetch, add);
+        }
+        let mut index = 0;
+        while index < self.links.len() {
+            if self.links[index].settle(&mut self.cx) {
+                index += 1;
+            } else {
+                self.links.swap_remove(index);
+            }
+        }
+    }
+}
