@@ -10,6 +10,7 @@ use crate::batches::Batches;
 use crate::board::{Board, LinkId, QueueCell};
 use crate::clock::{Picos, Step, time};
 use crate::joins::PieceDelivery;
+use crate::lookahead::Lookahead;
 use crate::network::Network;
 use crate::signals::Signals;
 use crate::timetable::Timed;
@@ -81,6 +82,7 @@ pub(crate) struct Context<'a> {
     /// The bytes that QPs have offered to each link of their routes in this step, if those differ.
     pub forecasts: Vec<u64>,
     pub signals: Signals,
+    pub ahead: Lookahead,
     /// The bytes that NICs have sent, times the links of their routes.
     pub link_bytes: u64,
     /// The bytes that receivers have accepted.
@@ -105,6 +107,7 @@ impl<'a> Context<'a> {
             batches: Batches::default(),
             forecasts: Vec::new(),
             signals: Signals::default(),
+            ahead: Lookahead::default(),
             link_bytes: 0,
             arrived_bytes: 0,
         }

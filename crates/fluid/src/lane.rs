@@ -338,6 +338,7 @@ impl Lane {
         // Returns how many bytes the link still wants, if the QP of this entry sends.
         let mut invite = |entry: &mut Entry, turns| {
             entry.is_visited = true;
+            cx.ahead.advance();
             let qp = &mut qps[entry.qp as usize];
             let allowance = qp.prepare((turns, &span), completions, cx)?;
             let allowance = Allowance { bytes: least(allowance.bytes, most), ..allowance };
@@ -386,6 +387,7 @@ impl Lane {
                 || entry.wait.watch.is_reached(self.class, cx, |queue| queue.next_head.get());
             if entry.is_visited {
                 visited.push(entry.qp);
+                cx.ahead.advance();
                 qps[entry.qp as usize].offer(round, self.members, cx);
             }
         }
@@ -415,6 +417,7 @@ impl Lane {
             let qp = &mut qps[entry.qp as usize];
             self.watching -= u32::from(entry.wait.watch.is_set());
             self.draining -= u32::from(entry.wait.sends_at == NEVER);
+            cx.ahead.advance();
             entry.wait = qp.settle(completions, cx);
             entry.wait.sends_at = entry.wait.sends_at.max(self.planned_until);
             self.sent_until = self.sent_until.max(qp.sent_until);

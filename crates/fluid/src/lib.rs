@@ -45,6 +45,7 @@ mod joins;
 mod lane;
 mod link_shard;
 mod links;
+mod lookahead;
 mod meter;
 mod network;
 mod nic;

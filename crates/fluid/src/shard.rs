@@ -141,7 +141,7 @@ impl<'a> Shard<'a> {
         cx.forecasts.clear();
         self.due.clear();
         self.due.extend((0..self.domains.len()).filter(|&it| self.next_events[it] < cx.step.until));
-        self.nics.clear();
+        self.nics.clear(cx);
         for (position, &index) in self.due.iter().enumerate() {
             if self.is_large {
                 look_ahead(&self.due[position..], 1, |&later, stage| {

@@ -12,7 +12,7 @@ use crate::nic::{Nic, Visits};
 use crate::qp::Qp;
 
 /// A NIC's first stage of prefetching is so many NICs before its turn.
-const STAGES: usize = 4;
+const STAGES: usize = 6;
 
 #[derive(Default)]
 pub(crate) struct Sweep {
@@ -57,7 +57,8 @@ impl Sweep {
     }
 
     /// Begins a step.
-    pub fn clear(&mut self) {
+    pub fn clear(&mut self, cx: &mut Context<'_>) {
+        cx.ahead.clear();
         self.members.clear();
         self.expected.clear();
         self.visits.slots.clear();
@@ -89,7 +90,7 @@ impl Sweep {
     }
 
     #[inline]
-    fn prefetch_for_sending(&mut self, domains: &[Domain], cx: &Context<'_>) {
+    fn prefetch_for_sending(&mut self, domains: &[Domain], cx: &mut Context<'_>) {
         let in_stage = |stage| self.begun.wrapping_sub(stage);
         if let Some(member) = self.members.get(in_stage(0)) {
             member.nic(domains).prefetch();
@@ -98,38 +99,48 @@ impl Sweep {
             member.nic(domains).prefetch_lanes(false, cx);
         }
         if let Some(member) = self.members.get_mut(in_stage(2)) {
-            let first = self.expected.len();
-            member.nic(domains).expect_visits(&mut self.expected, cx);
+            let (nic, first) = (member.nic(domains), self.expected.len());
+            nic.expect_visits(&mut self.expected, cx);
             member.slots = first..self.expected.len();
-            member.for_each_qp(&self.expected, domains, Qp::prefetch);
+            cx.ahead.extend(&self.expected[first..], &nic.qps);
         }
-        if let Some(member) = self.members.get(in_stage(3)) {
+        if let Some(member) = self.members.get(in_stage(4)) {
+            cx.ahead.advance_to(member.slots.end);
+        }
+        if let Some(member) = self.members.get(in_stage(5)) {
             member.for_each_qp(&self.expected, domains, |qp| qp.prefetch_route(cx));
         }
     }
 
     #[inline]
     pub fn settle(&self, domains: &mut [Domain], cx: &mut Context<'_>) {
-        for (position, member) in self.members.iter().enumerate().rev() {
+        cx.ahead.clear();
+        for position in (0..self.members.len() + STAGES).rev() {
             if self.is_large {
                 self.prefetch_for_settling(position, domains, cx);
             }
-            domains[member.domain as usize].settle(member.host as usize, cx);
+            if let Some(member) = self.members.get(position) {
+                domains[member.domain as usize].settle(member.host as usize, cx);
+            }
         }
     }
 
     #[inline]
-    fn prefetch_for_settling(&self, position: usize, domains: &[Domain], cx: &Context<'_>) {
-        let ahead = |count| self.members.get(position.wrapping_sub(count));
-        if let Some(nic) = ahead(3).map(|it| it.nic(domains)) {
+    fn prefetch_for_settling(&self, position: usize, domains: &[Domain], cx: &mut Context<'_>) {
+        let in_stage = |stage: usize| self.members.get((position + stage).wrapping_sub(STAGES));
+        if let Some(nic) = in_stage(0).map(|it| it.nic(domains)) {
             nic.prefetch();
             fabric_model::prefetch(&nic.completions);
         }
-        if let Some(member) = ahead(2) {
-            member.nic(domains).prefetch_lanes(true, cx);
-            member.for_each_qp(&self.visits.slots, domains, Qp::prefetch);
+        if let Some(member) = in_stage(1) {
+            let nic = member.nic(domains);
+            nic.prefetch_lanes(true, cx);
+            cx.ahead.extend(&self.visits.slots[member.slots.clone()], &nic.qps);
         }
-        if let Some(member) = ahead(1) {
+        if let Some(member) = in_stage(4) {
+            cx.ahead.advance_to(self.visits.slots.len() - member.slots.start);
+        }
+        if let Some(member) = in_stage(5) {
             member.for_each_qp(&self.visits.slots, domains, |qp| qp.prefetch_arrival(cx));
         }
     }

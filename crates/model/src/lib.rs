@@ -165,7 +165,9 @@ pub use nic::Forecast;
 pub use node::{ComingRun, Node};
 pub use packet_pool::PacketPool;
 pub use path_lengths::PathCache;
-pub use prefetch::{prefetch, prefetch_lines, prefetch_place, prefetch_start, prefetch_to_write};
+pub use prefetch::{
+    prefetch, prefetch_at, prefetch_lines, prefetch_place, prefetch_start, prefetch_to_write,
+};
 pub use round_trips::UnloadedPaths;
 pub use runner::WorkloadRunner;
 pub use switch::SwitchScratch;

@@ -33,6 +33,12 @@ pub fn prefetch_lines<T>(value: &T, lines: std::ops::Range<usize>) {
     lines.for_each(|line| prefetch_line(first.wrapping_add(line * CACHE_LINE)));
 }
 
+/// Starts loading the cache line that has this `address`. This is harmless if nothing is there any longer.
+#[inline(always)]
+pub fn prefetch_at(address: usize) {
+    prefetch_line(std::ptr::without_provenance(address));
+}
+
 /// Starts loading the first cache line of `value`, if it is `wanted`. The condition is often
 /// unpredictable, so instead of branching this prefetches a stack address when it is false.
 #[inline(always)]

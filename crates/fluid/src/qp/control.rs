@@ -292,12 +292,6 @@ impl Control {
         self.engaged = Some(engaged);
     }
 
-    /// Starts loading the fields that every visit needs.
-    #[inline]
-    pub(super) fn prefetch(&self) {
-        prefetch(self);
-    }
-
     /// Starts loading what the QP needs to send in a `step`.
     #[inline]
     pub(super) fn prefetch_for_sending(&self, step: &Step) {

@@ -15,6 +15,9 @@ fn prefetch_if_any(message: Option<&Posted>) {
 }
 
 impl Qp {
+    /// The cache lines that every visit needs.
+    pub const HOT_LINES: usize = offset_of!(Self, posted).div_ceil(64);
+
     #[inline]
     pub fn prefetch_for_posting(&self) {
         prefetch_lines(self, 0..offset_of!(Self, route).div_ceil(64));
@@ -31,14 +34,6 @@ impl Qp {
         last.inspect(|it| prefetch(&it[0].ready));
         let place = last.map_or(self.messages.as_slices().0, |it| &it[1..]);
         fabric_model::prefetch_place(place);
-    }
-
-    /// Starts loading the fields that every visit needs.
-    #[inline]
-    pub fn prefetch(&self) {
-        prefetch_lines(self, 0..offset_of!(Self, control).div_ceil(64));
-        self.control.prefetch();
-        prefetch(&self.messages);
     }
 
     /// Starts loading what the QP's fields point to, before it sends.
