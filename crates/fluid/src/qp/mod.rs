@@ -95,6 +95,9 @@ pub(crate) struct Qp {
     /// The steps between the QP's turns, when it last had one.
     stride: u8,
     reads_acks: bool,
+    /// Whether it has had pieces of joined units since it was last empty, and whether it has had other messages.
+    has_pieces: bool,
+    has_others: bool,
     /// The most messages that have waited to be sent together, since the QP last had none.
     most_waiting: u8,
     pub route: Route,
@@ -192,6 +195,8 @@ impl Qp {
             slot,
             stride: 1,
             most_waiting: 0,
+            has_pieces: false,
+            has_others: false,
             meets_congestion: false,
             is_open: true,
             is_of_collective: first.is_of_nccl(),
@@ -290,6 +295,8 @@ impl Qp {
         }
         self.end += cx.net.on_wire(ready.message.bytes);
         self.posted += 1;
+        self.has_pieces = join.is_some() | (self.has_pieces & !self.messages.is_empty());
+        self.has_others = join.is_none() | (self.has_others & !self.messages.is_empty());
         let others = (self.messages.len() - self.sending as usize).min(254) as u8;
         self.most_waiting = match self.messages.back() {
             _ if others == 0 => 1,

@@ -215,7 +215,8 @@ impl Qp {
         }
         if cx.net.fabric.needs.telemetry
             && sent > 0
-            && self.messages[self.arriving as usize].join.is_some()
+            && self.has_pieces
+            && (!self.has_others || self.messages[self.arriving as usize].join.is_some())
         {
             let steps = round.map_or(self.stride.into(), |it| cx.step.left_of(it));
             cx.offer_pieces(&route[1..], Pieces::new(sent, steps, in_lane));
