@@ -14,6 +14,9 @@ use crate::qp::Qp;
 /// A NIC's first stage of prefetching is so many NICs before its turn.
 const STAGES: usize = 6;
 
+/// So many NICs send in a row, so that the code of the workloads does not keep pushing theirs out of the cache.
+const MIN_IN_A_ROW: usize = 48;
+
 #[derive(Default)]
 pub(crate) struct Sweep {
     members: Vec<Member>,
@@ -76,6 +79,9 @@ impl Sweep {
     ) {
         let member = |host| Member { domain: index as u32, host: host as u32, slots: 0..0 };
         domains[index].senders(cx.step.until).for_each(|host| self.members.push(member(host)));
+        if !is_last && self.members.len() < self.begun + MIN_IN_A_ROW {
+            return;
+        }
         while self.begun < self.members.len() + if is_last { STAGES } else { 0 } {
             if self.is_large {
                 self.prefetch_for_sending(domains, cx);
