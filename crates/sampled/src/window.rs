@@ -12,6 +12,7 @@ use fabric_measure::{Loads, Metric, Metrics, Requirement, Setup};
 use fabric_model::hand_over::HandOver;
 use fabric_model::ids::NodeId;
 use fabric_model::record::{Event, Record};
+use fabric_model::settings::Engine;
 use fabric_model::units::{Duration, Time};
 use fabric_model::{Experiment, Fabric};
 use fabric_records::{Records, Run, RunWriter, Summary};
@@ -127,8 +128,15 @@ impl PacketWindow<'_> {
                 }
             }
         };
+        let tallying = (start.now > Time::ZERO && experiment.is_condensed()).then(|| {
+            // A packet run adds up the slices inside domains where they end, and this window would drop their records.
+            let mut tallying = experiment.clone();
+            tallying.fabric.settings.engine = Engine::Packet;
+            tallying
+        });
+        let simulated = tallying.as_ref().unwrap_or(experiment);
         let end =
-            run_window(experiment, &start, measured.from..self.until, threads, &control, on_event)?;
+            run_window(simulated, &start, measured.from..self.until, threads, &control, on_event)?;
         let WindowEnd {
             state,
             pairs_in_flight,
