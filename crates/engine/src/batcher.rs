@@ -3,16 +3,18 @@
 //! Records accumulate over many epochs. When there are enough, all the run's cores write them in parallel during
 //! a barrier. A run that has a whole large machine leaves half of its cores' time unused, and writing scales badly
 //! to so many, so a few threads write its batches while the simulation goes on. See journal 270.
+//! A fluid pass lends some of its own cores to that; see journal 2050.
 
-use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::{self, Scope};
 use std::time::{Duration, Instant};
 
+use fabric_forkjoin::LentCores;
 use fabric_model::units::Time;
 use fabric_records::parallel;
+use rayon::ThreadPool;
 use rayon::prelude::*;
-use rayon::{ThreadPool, ThreadPoolBuilder};
 
+use crate::background::Background;
 use crate::checkpoint::{Checkpointer, LogWriter};
 use crate::control::observer::Observer;
 use crate::error::Error;
@@ -41,24 +43,20 @@ pub(crate) struct RecordBatcher<'a> {
     last_batch: Instant,
     observer: Option<&'a dyn Observer>,
     background: Option<Background<'a>>,
+    /// The cores that the simulation has now, if it can lend some to the background.
+    pub lender: Option<(usize, LentCores)>,
 }
 
 /// Some records, with all that is needed to write them.
-struct Batch<'a> {
+pub(crate) struct Batch<'a> {
     epochs: Vec<EpochRecords>,
     recorder: Recorder<'a>,
     log: Option<LogWriter>,
 }
 
-/// The channels to a thread that writes batches, and gives the recorder back after each.
-struct Background<'a> {
-    batches: Sender<Batch<'a>>,
-    written: Receiver<Result<Recorder<'a>, Error>>,
-}
-
 impl<'a> Batch<'a> {
     /// Sorts the records, and passes them to the recorder and to the checkpoints' log.
-    fn write(self, pool: &ThreadPool) -> Result<Recorder<'a>, Error> {
+    pub fn write(self, pool: &ThreadPool) -> Result<Recorder<'a>, Error> {
         let Self { epochs, mut recorder, log } = self;
         pool.install(|| {
             let mut log = |records: &[&_], totals: &_| {
@@ -92,6 +90,7 @@ impl<'a> RecordBatcher<'a> {
             pending_records: 0,
             last_batch: Instant::now(),
             background: None,
+            lender: None,
         }
     }
 
@@ -109,18 +108,21 @@ impl<'a> RecordBatcher<'a> {
         if threads < MIN_BACKGROUND_THREADS || self.threads() < cores {
             return Ok(self);
         }
-        let pool =
-            ThreadPoolBuilder::new().num_threads(threads).build().map_err(Error::no_thread)?;
-        let ((batches, to_write), (done, written)) = (channel::<Batch<'a>>(), channel());
-        let write = move || to_write.into_iter().all(|it| done.send(it.write(&pool)).is_ok());
-        thread::Builder::new().spawn_scoped(scope, write).map_err(Error::no_thread)?;
-        self.background = Some(Background { batches, written });
+        self.background = Some(Background::start(scope, Some(threads))?);
         Ok(self)
+    }
+
+    /// Has batches written in the background, on as many cores of its [`Self::lender`] as keep up with that.
+    pub fn with_lent_cores<'scope>(self, scope: &'scope Scope<'scope, '_>) -> Result<Self, Error>
+    where
+        'a: 'scope,
+    {
+        Ok(Self { background: Some(Background::start(scope, None)?), ..self })
     }
 
     /// Takes the recorder, once it has written the batch that is under way.
     pub fn take_recorder(&mut self) -> Result<Recorder<'a>, Error> {
-        let written = || self.background.as_ref()?.written.recv().ok();
+        let written = || self.background.as_mut()?.wait();
         self.recorder.take().map(Ok).or_else(written).expect("no earlier batch has failed")
     }
 
@@ -154,10 +156,11 @@ impl<'a> RecordBatcher<'a> {
     pub fn write_pending(&mut self) -> Result<(), Error> {
         if self.pending_records > 0 {
             let batch = self.take_batch()?;
-            match &self.background {
-                Some(background) => _ = background.batches.send(batch),
-                None => self.recorder = Some(batch.write(self.pool)?),
-            }
+            let written = match &mut self.background {
+                Some(background) => background.write(batch, self.lender.as_ref()),
+                None => Some(batch.write(self.pool)),
+            };
+            self.recorder = written.transpose()?;
         }
         Ok(())
     }

@@ -63,6 +63,7 @@
 
 mod activity;
 mod attempt;
+mod background;
 mod barrier;
 mod barrier_report;
 mod batcher;
@@ -105,6 +106,7 @@ pub use checkpoint::{CheckpointFolder, CheckpointStore, Checkpoints};
 pub use control::observer::Observer;
 pub use control::{RunControl, RunOutput};
 pub use error::Error;
+pub use fabric_forkjoin::LentCores;
 pub use machines::{Mesh, PeerConnection, serve_as_follower};
 pub use memory::{
     MemoryBounds, MemoryNeeds, Reservation, WindowMemory, is_any_run_in_memory, is_memory_short,

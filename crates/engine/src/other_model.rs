@@ -5,6 +5,7 @@
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
+use fabric_forkjoin::LentCores;
 use fabric_model::record::Record;
 use fabric_model::units::{Bytes, Time};
 use fabric_model::{Experiment, ProgressCounters};
@@ -40,6 +41,11 @@ pub trait NetworkModel {
     /// Returns whether no call of [`Self::advance`] gives an earlier record than the call before it.
     fn keeps_time_order(&self) -> bool {
         true
+    }
+
+    /// Returns how many cores it has now, if it can go on while some of those write its records.
+    fn cores_to_lend(&self) -> Option<(usize, LentCores)> {
+        None
     }
 
     /// Returns the time before which everything has happened.
@@ -169,13 +175,16 @@ impl ModelRun<'_> {
         std::thread::scope(|scope| {
             let start = |it| Checkpointer::start(scope, it, from, self.experiment);
             let checkpointer = self.checkpoints.map(start).transpose()?;
-            let mut batcher =
-                RecordBatcher::new(recorder, checkpointer, pool).with_background(scope)?;
+            let batcher = RecordBatcher::new(recorder, checkpointer, pool);
+            let mut batcher = match model.cores_to_lend() {
+                Some(_) => batcher.with_lent_cores(scope)?,
+                None => batcher.with_background(scope)?,
+            };
             if !self.advance_to_end(model, &mut batcher)? {
                 return Ok(None);
             }
             let (progress, now, mut records) = (model.progress(), model.now(), Vec::new());
-            batcher.checkpointer = None;
+            (batcher.checkpointer, batcher.lender) = (None, None);
             let has_timed_steps = model.has_timed_steps();
             model.finish(&mut records);
             let is_stopped = now >= self.experiment.fabric.settings.stop_time();
@@ -217,6 +226,7 @@ impl ModelRun<'_> {
                 Ok(())
             });
             advanced.map_err(Error::InvariantViolated)?;
+            batcher.lender = model.cores_to_lend();
             batcher.add_until(model.now(), vec![records])?;
             // The recorder takes each batch to be in order of time.
             if !model.keeps_time_order() {

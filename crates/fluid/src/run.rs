@@ -4,7 +4,7 @@ mod packing;
 
 use std::sync::Mutex;
 
-use fabric_forkjoin::Pool;
+use fabric_forkjoin::{LentCores, Pool};
 use fabric_model::hand_over::HandOver;
 use fabric_model::ids::{NodeId, PortId, QpId, TagId};
 use fabric_model::invalid::Invalid;
@@ -135,6 +135,11 @@ impl<'a> Fluid<'a> {
         self.pool.has_started_threads()
     }
 
+    /// Returns the count by which other work borrows some of the threads that [`Self::advance`] is given.
+    pub fn lent_cores(&self) -> LentCores {
+        self.pool.lent_cores().clone()
+    }
+
     /// Returns the length of a step.
     pub fn step(&self) -> Duration {
         Duration::from_picos(self.net.step)
@@ -215,7 +220,7 @@ impl<'a> Fluid<'a> {
         } = &mut self.state;
         let threads = threads.clamp(1, domains.len().max(1));
         if self.pool.threads() < threads {
-            self.pool = Pool::new(threads);
+            self.pool = Pool::new(threads).lending(self.pool.lent_cores().clone());
         }
         self.team.take_if(|team| team.threads != threads);
         let divide = || Team::new(domain::layout(&self.net.fabric.topology).1, domains, threads);

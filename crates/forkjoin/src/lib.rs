@@ -38,6 +38,19 @@ pub struct Pool {
     masks: Vec<u64>,
     waiting_time: Duration,
     time_asleep: Duration,
+    lent: LentCores,
+}
+
+/// How many of a [`Pool`]'s cores do other work for a while. So many of its helpers sleep, and the others steal their
+/// tasks. Clones share the count.
+#[derive(Debug, Clone, Default)]
+pub struct LentCores(Arc<AtomicUsize>);
+
+impl LentCores {
+    /// Says that so many `cores` are lent, from the next phase on. The caller of a phase always keeps its own.
+    pub fn set(&self, cores: usize) {
+        self.0.store(cores, Relaxed);
+    }
 }
 
 struct Shared {
@@ -61,6 +74,8 @@ struct Queue {
     /// The address of the phase's [`Job`].
     job: AtomicPtr<()>,
     is_asleep: AtomicBool,
+    /// Whether the thread's core is [lent](LentCores).
+    is_lent: AtomicBool,
 }
 
 impl Pool {
@@ -79,7 +94,20 @@ impl Pool {
             masks: vec![0; threads],
             waiting_time: WAITING_TIME,
             time_asleep: Duration::ZERO,
+            lent: LentCores::default(),
         }
+    }
+
+    /// Makes it leave so many cores alone as are `lent` when a phase begins.
+    #[must_use]
+    pub fn lending(mut self, lent: LentCores) -> Self {
+        self.lent = lent;
+        self
+    }
+
+    /// Returns the count of its cores that do other work.
+    pub fn lent_cores(&self) -> &LentCores {
+        &self.lent
     }
 
     /// Returns the most threads that a phase can use.
@@ -128,14 +156,16 @@ impl Pool {
         }
         // From here until no task is unfinished, nothing may unwind, because other threads use `job`.
         shared.unfinished.0.store(homes().map(|it| it.1.count_ones() as usize).sum(), Relaxed);
+        let present = threads.saturating_sub(self.lent.0.load(Relaxed));
         for (home, mask) in homes() {
             let queue = &shared.queues[home];
+            queue.is_lent.store(home >= present, Relaxed);
             queue.threads.store(threads, Relaxed);
             queue.job.store(std::ptr::from_ref::<Job<'_>>(&job).cast_mut().cast(), Relaxed);
             queue.tasks.store(mask, Release);
         }
         fence(SeqCst);
-        for (home, _) in homes() {
+        for (home, _) in homes().filter(|&(home, _)| home < present) {
             let is_asleep = &shared.queues[home].is_asleep;
             if is_asleep.load(Relaxed)
                 && let Some(helper) = &self.helpers[home]
@@ -172,11 +202,12 @@ impl Shared {
     fn help(&self, home: usize) {
         let queue = &self.queues[home];
         while !self.is_closed.load(Relaxed) {
-            if spin_until(|| queue.tasks.load(Acquire) != 0, POLLING_TIME, SPINNING_TIME) {
+            let is_called = || queue.tasks.load(Acquire) != 0 || queue.is_lent.load(Relaxed);
+            if spin_until(is_called, POLLING_TIME, SPINNING_TIME) && !queue.is_lent.load(Relaxed) {
                 self.work(home, queue.threads.load(Relaxed));
             } else {
                 queue.is_asleep.store(true, SeqCst);
-                if queue.tasks.load(SeqCst) == 0 {
+                if queue.tasks.load(SeqCst) == 0 || queue.is_lent.load(SeqCst) {
                     std::thread::park();
                 }
                 queue.is_asleep.store(false, Relaxed);
@@ -268,6 +299,25 @@ mod tests {
             }
         }
         assert!(pool.has_started_threads());
+    }
+
+    #[test]
+    fn a_thread_whose_core_is_lent_sleeps_and_comes_back() {
+        let (mut pool, meeting) = (Pool::new(2), std::sync::Barrier::new(2));
+        let (caller, done) = (std::thread::current().id(), AtomicUsize::new(0));
+        for _ in 0..3 {
+            pool.lent_cores().set(1);
+            pool.run(2, &[0, 1], &|_| {});
+            while !pool.shared.queues[1].is_asleep.load(Relaxed) {
+                std::thread::yield_now();
+            }
+            pool.run(2, &[0, 1, 2, 3], &|_| {
+                done.fetch_add(usize::from(std::thread::current().id() == caller), Relaxed);
+            });
+            pool.lent_cores().set(0);
+            pool.run(2, &[0, 1], &|_| _ = meeting.wait());
+        }
+        assert_eq!(done.into_inner(), 12);
     }
 
     #[test]

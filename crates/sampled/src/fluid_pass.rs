@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use fabric_engine::NetworkModel;
+use fabric_engine::{LentCores, NetworkModel};
 use fabric_fluid::{Fluid, State};
 use fabric_measure::{Loads, Metric, Requirement};
 use fabric_model::record::{Event, Record};
@@ -208,6 +208,10 @@ impl NetworkModel for FluidPass<'_, '_> {
         notes.start_early_windows(fluid.now(), &mut self.sampler);
         self.note(records);
         !self.fluid().is_idle()
+    }
+
+    fn cores_to_lend(&self) -> Option<(usize, LentCores)> {
+        Some((self.sampler.cores.held().max(1), self.fluid().lent_cores()))
     }
 
     fn now(&self) -> Time {
