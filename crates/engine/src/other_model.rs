@@ -24,8 +24,12 @@ use crate::initial_state::Snapshot;
 use crate::recorder::Recorder;
 use crate::violation::catching_panics;
 
-/// Adding up the progress of all hosts is slow, so it is reported only this often.
+/// Adding up the progress of all hosts is slow, so it is reported only this often, and only after this many times as long as it took.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+const INTERVAL_PER_PROGRESS_TIME: u32 = 400;
+
+/// That never makes the reports rarer than this.
+const MAX_PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The longest that a checkpoint is put off for the model's state to shrink.
 const MAX_WAIT_TO_SHRINK: Duration = Duration::from_secs(180);
@@ -242,8 +246,11 @@ impl ModelRun<'_> {
                 return Ok(true);
             }
             if next_report <= Instant::now() {
-                (self.control.on_progress)(model.share_done());
-                next_report = Instant::now() + PROGRESS_INTERVAL;
+                let (began, done) = (Instant::now(), model.share_done());
+                let interval = began.elapsed() * INTERVAL_PER_PROGRESS_TIME;
+                (self.control.on_progress)(done);
+                next_report =
+                    Instant::now() + interval.clamp(PROGRESS_INTERVAL, MAX_PROGRESS_INTERVAL);
             }
             let should_stop = self.control.should_stop.load(Ordering::Relaxed);
             let should_wait =

@@ -181,8 +181,9 @@ impl<'a> OpenWindow<'a> {
                 if now == end_of_epoch.min(until) {
                     self.work.barriers += EPOCH.as_picos() / interval.as_picos();
                 }
-                let mut records = Vec::from_iter(report.records.into_iter().flatten());
-                records.sort_by_key(|it| (it.at, it.node));
+                let mut records = Vec::with_capacity(report.records.iter().map(Vec::len).sum());
+                report.records.into_iter().for_each(|piece| records.extend(piece));
+                records.sort_by_cached_key(|it| (it.at, it.node));
                 records.iter().for_each(|record| self.cycles.observe(record, fabric));
                 on_records(records);
                 cores.set_progress(((now - self.start.now).as_picos() as f64 / length).min(1.0));

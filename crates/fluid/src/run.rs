@@ -181,7 +181,8 @@ impl<'a> Fluid<'a> {
                 self.state.now = stop;
             }
         }
-        records[first_record..].sort_by_key(|record| (record.at, record.node));
+        // Records are large, so sorting their keys is quicker than moving them about.
+        records[first_record..].sort_by_cached_key(|record| (record.at, record.node));
         self.state.sent_bytes += signals.bytes.0;
         signals.transmissions =
             self.state.link_bytes / self.net.packet - link_bytes / self.net.packet;
@@ -416,6 +417,6 @@ impl<'a> Fluid<'a> {
         }
         totals::record(&mut cx);
         context::gather_records(&mut [&mut cx], records);
-        records[first_record..].sort_by_key(|record| record.node);
+        records[first_record..].sort_by_cached_key(|record| record.node);
     }
 }
