@@ -102,7 +102,7 @@ use fabric_records::Summary;
 
 pub use activity::cpu_time_between_runs;
 pub use attempt::Attempts;
-pub use checkpoint::{CheckpointFolder, CheckpointStore, Checkpoints};
+pub use checkpoint::{CheckpointFolder, CheckpointStore, Checkpoints, to_exact_vec};
 pub use control::observer::Observer;
 pub use control::{RunControl, RunOutput};
 pub use error::Error;

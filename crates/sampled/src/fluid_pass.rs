@@ -238,7 +238,7 @@ impl NetworkModel for FluidPass<'_, '_> {
             (if budget.can_look_back { points.thinned() } else { points.clone() }, survey, early)
         });
         let state = self.fluid().state().pack(self.sampler.cores.cores());
-        postcard::to_stdvec(&(
+        fabric_engine::to_exact_vec(&(
             noted,
             &self.sampler.samples,
             &self.waits,

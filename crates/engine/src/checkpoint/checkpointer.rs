@@ -11,7 +11,7 @@ use fabric_model::Experiment;
 use fabric_model::record::Record;
 use rayon::prelude::*;
 
-use super::{BLOB_BYTES, Checkpoint, Checkpoints, Manifest, State};
+use super::{BLOB_BYTES, Checkpoint, Checkpoints, Manifest, State, to_exact_vec};
 use crate::barrier::BarrierState;
 use crate::error::Error;
 use crate::executor::Executor;
@@ -25,7 +25,7 @@ const MAX_TASKS: usize = 8;
 const RECORDS_PER_ENTRY: usize = 1 << 12;
 /// The adaptive interval is at least this many times as long as the last checkpoint paused the
 /// simulation.
-const INTERVAL_PER_SNAPSHOT_TIME: u32 = 50;
+const INTERVAL_PER_SNAPSHOT_TIME: u32 = 100;
 /// The adaptive interval is also at least this many times as long as the last checkpoint took to
 /// store. This factor is smaller, because storing is mostly waiting for I/O in the background.
 const INTERVAL_PER_STORE_TIME: u32 = 10;
@@ -224,7 +224,7 @@ impl CheckpointWriter<'_> {
         wall_time: Duration,
     ) -> io::Result<()> {
         let checkpoints = self.checkpoints;
-        let bytes = postcard::to_stdvec(&state).map_err(io::Error::other)?;
+        let bytes = to_exact_vec(&state).map_err(io::Error::other)?;
         drop(state);
         let previous = self.last.as_ref().filter(|_| bytes.len() <= MAX_BYTES_KEPT_TWICE);
         let nodes = checkpoints.write_in_pieces(&bytes, self.compresses)?;
@@ -262,7 +262,7 @@ mod tests {
             let [snapshot, store] = times.map(Duration::from_millis);
             let loss = interval(snapshot, store, limit) + snapshot + store;
             assert!(loss <= limit.max(5 * (snapshot + store)), "{times:?}");
-            assert!(interval(snapshot, store, Duration::MAX) >= 50 * snapshot);
+            assert!(interval(snapshot, store, Duration::MAX) >= 100 * snapshot);
         }
     }
 }

@@ -72,7 +72,7 @@ pub struct Checkpoints<'a> {
     /// key is ignored.
     pub key: &'a str,
     /// The wall time between checkpoints. With `None`, the interval adapts to what checkpoints
-    /// cost, so that they pause the run for at most about 2% of its time.
+    /// cost, so that they pause the run for at most about 1% of its time.
     pub interval: Option<Duration>,
 }
 
@@ -220,7 +220,7 @@ impl Checkpoints<'_> {
     fn write_in_pieces(&self, bytes: &[u8], compresses: bool) -> io::Result<Vec<Hash>> {
         let write = |piece: &[u8]| {
             let sizes = piece.len().div_ceil(MAX_COMPRESSION)..piece.len();
-            let compressed = compresses.then(|| zstd::bulk::compress(piece, 3)).transpose()?;
+            let compressed = compresses.then(|| zstd::bulk::compress(piece, 1)).transpose()?;
             self.write(
                 compressed.as_deref().filter(|it| sizes.contains(&it.len())).unwrap_or(piece),
             )
@@ -232,6 +232,12 @@ impl Checkpoints<'_> {
         let hash = blake3::hash(bytes);
         self.store.put(hash, bytes).map(|()| hash)
     }
+}
+
+/// Serialises a `value` that is mostly long strings of bytes. A list that grew would copy those, and take up to thrice the memory.
+pub fn to_exact_vec(value: &impl Serialize) -> postcard::Result<Vec<u8>> {
+    let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())?;
+    postcard::to_extend(value, Vec::with_capacity(size))
 }
 
 impl Manifest {
