@@ -1,12 +1,14 @@
 //! Turns [`Options`] into the place where runs are done: this machine's scheduler, or a cluster.
 
+use std::collections::HashSet;
 use std::path::Path;
+use std::sync::Arc;
 
 use fabric_records::Run;
 use fabric_study::sweep::SweepFolder;
 use fabric_study::{
-    BUILD, BatchControl, LocalRunner, PlannedRun, Recovery, Retention, Runner, Scheduler,
-    Subprocesses,
+    BUILD, BatchControl, EarlyAnalyses, LocalRunner, PlannedRun, Recovery, Retention, Runner,
+    Scheduler, Subprocesses,
 };
 use fabric_verdict::EncodedAnalyses;
 
@@ -24,7 +26,7 @@ pub(crate) enum Backend {
 pub(crate) struct RunFolders {
     pub runs: Vec<Run>,
     pub missing: Vec<MissingRun>,
-    /// What a cluster's workers have worked out from their tables.
+    /// What has been worked out from their tables already, here or by a cluster's workers.
     pub analyses: EncodedAnalyses,
 }
 
@@ -70,18 +72,21 @@ impl Backend {
         };
         match self {
             Self::Local(scheduler) => {
+                let schemes = HashSet::<_>::from_iter(all.iter().map(|run| &run.label));
+                let analyses = Arc::new(EarlyAnalyses::new(schemes.len()));
                 // Threads that the caller asked for are used, even on a fabric too small to gain.
                 let scheduler = Scheduler {
                     fills_cores: options.threads.is_some(),
                     asked_unix_micros: Some(asked_unix_micros),
                     has_auto_seeds,
+                    analyses: (all.len() > 1).then(|| analyses.clone()),
                     ..scheduler
                 };
                 let planned = &all[first..];
                 let runs = scheduler.run(planned, &control)?;
                 let not_started = planned[runs.len()..].iter();
                 let missing = not_started.map(|run| MissingRun::of(run, None)).collect();
-                Ok(RunFolders { runs, missing, analyses: EncodedAnalyses::new() })
+                Ok(RunFolders { runs, missing, analyses: analyses.take() })
             }
             Self::Cluster(cluster) => {
                 let mut folders = cluster.run_and_fetch(all, first, has_auto_seeds, &control)?;

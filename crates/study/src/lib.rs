@@ -71,7 +71,7 @@ pub use remake::{RemadeFolder, remake};
 pub use reruns::{Effort, RerunOutcome, RunInquiries, do_reruns};
 pub use runner::{Batch, BatchManifest, JobEntry, Runner};
 pub use scenario_text::ScenarioText;
-pub use scheduler::{PlannedRun, Scheduler, Subprocesses};
+pub use scheduler::{EarlyAnalyses, PlannedRun, Scheduler, Subprocesses};
 pub use search_runs::SearchRuns;
 pub use search_state::SearchKind;
 pub use so_far::{BatchPace, Tracker};

@@ -8,6 +8,8 @@
 //!   folder that is named after its scheme and seed.
 //! - A job of the [`crate::LocalRunner`] loads its own scenario, and its result is stored by key.
 
+mod analyses;
+
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ffi::OsString;
@@ -24,6 +26,8 @@ use fabric_sampled::Cost;
 use fabric_scenario::Scenario;
 use itertools::Itertools;
 use rayon::prelude::*;
+
+pub use analyses::EarlyAnalyses;
 
 use crate::cores::{CoreAllocation, most_runs_at_once, run_weighted_on_cores};
 use crate::{
@@ -55,6 +59,8 @@ pub struct Scheduler {
     pub asked_unix_micros: Option<u64>,
     /// Whether those summaries say that `--seeds auto` asked for the runs.
     pub has_auto_seeds: bool,
+    /// If set, it gets the analysis of each large [`PlannedRun`] that ends.
+    pub analyses: Option<Arc<EarlyAnalyses>>,
 }
 
 /// The processes that hold a run's nodes.
@@ -133,6 +139,7 @@ impl Scheduler {
             recovery: Recovery::default(),
             asked_unix_micros: None,
             has_auto_seeds: false,
+            analyses: None,
         }
     }
 
@@ -327,6 +334,9 @@ impl Task for PlannedRun {
 
     fn execute(&self, slot: &mut Slot<'_, '_>) -> Result<(Run, RunStage), Error> {
         let run = slot.simulate(&self.scenario, &self.label, self.seed, &self.dir)?;
+        if let Some(analyses) = &slot.scheduler.analyses {
+            analyses.add(&run, &self.scenario, slot.scheduler.cores, slot.should_stop);
+        }
         let stage = if run.summary.can_resume() { RunStage::Interrupted } else { RunStage::Done };
         Ok((run, stage))
     }

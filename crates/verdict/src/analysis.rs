@@ -14,8 +14,8 @@ use fabric_measure::{
 use fabric_records::encoding::{read_json, write_json};
 use fabric_records::{Error, Records, Run, parallel};
 
-use crate::JUDGING;
 use crate::expected_timeouts::Timeouts;
+use crate::{JUDGING, SetupOf};
 
 /// See [`crate::AnalysedRun`] for its fields.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -48,7 +48,12 @@ struct Premises {
 /// Analyses a `run` for another machine, on which it is to be compared with runs of so many `schemes` in all.
 /// Returns `None` if it cannot, and that machine must then read the tables itself.
 pub fn encoded_analysis(run: &Run, schemes: usize) -> Option<Vec<u8>> {
-    let (records, setup) = parallel::join(|| Records::read(run), || Setup::of(run));
+    encoded_analysis_with(run, schemes, &Setup::of)
+}
+
+/// Does as [`encoded_analysis`], for a caller that has a quicker way to the run's setup.
+pub fn encoded_analysis_with(run: &Run, schemes: usize, setup_of: &SetupOf<'_>) -> Option<Vec<u8>> {
+    let (records, setup) = parallel::join(|| Records::read(run), || setup_of(run));
     let (records, setup) = (records.ok()?, setup.ok()?);
     let analysis = Analysis::of(run, &records, Some(&setup), Some(schemes)).ok()?;
     borsh::to_vec(&(Premises::of(run, &setup), schemes, analysis)).ok()

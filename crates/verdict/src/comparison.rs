@@ -26,6 +26,16 @@ const MAX_ROWS_FOR_TOTALS: u64 = 5_000_000;
 /// come from whoever made the runs.
 pub type EncodedAnalyses = HashMap<PathBuf, Vec<u8>>;
 
+/// Returns how many of these `runs` may be analysed side by side, in the memory that no simulation has reserved. It can be none.
+pub fn runs_to_read_at_once<'a>(runs: impl IntoIterator<Item = &'a Run>) -> usize {
+    let rows = |Run { summary, .. }: &Run| {
+        summary.messages.total.min(summary.message_rows().saturating_add(MAX_ROWS_FOR_TOTALS))
+    };
+    let largest = runs.into_iter().map(rows).max().unwrap_or(0);
+    let memory = fabric_engine::MemoryNeeds::available() / MEMORY_DIVISOR;
+    (memory / BYTES_PER_ROW / largest.max(1)) as usize
+}
+
 /// Schemes side by side.
 #[derive(Clone, Debug)]
 pub struct Comparison {
@@ -103,12 +113,7 @@ impl Comparison {
             requirements_differ.fetch_or(setup.requirements != *requirements, Ordering::Relaxed);
             Ok(Setup { requirements: requirements.to_vec(), ..setup })
         };
-        let rows = |Run { summary, .. }: &Run| {
-            summary.messages.total.min(summary.message_rows().saturating_add(MAX_ROWS_FOR_TOTALS))
-        };
-        let largest = runs.iter().map(rows).max().unwrap_or(0);
-        let memory = fabric_engine::MemoryNeeds::available() / MEMORY_DIVISOR;
-        let at_once = (memory / BYTES_PER_ROW / largest.max(1)).max(1) as usize;
+        let at_once = runs_to_read_at_once(runs).max(1);
         let mut variants: Vec<Variant> = Vec::new();
         let featured = timeline::runs_to_plot(runs);
         let measure = |run: &Run| {

@@ -51,11 +51,11 @@ use candidate::{Candidate, rank, shared_seeds};
 use lead::{Lead, Order};
 use mishaps::Mishaps;
 
-pub use analysis::encoded_analysis;
+pub use analysis::{encoded_analysis, encoded_analysis_with};
 pub use assessment::{Assessment, cause_in_words, requirement_title};
 pub use auto_seeds::AutoSeeds;
 pub use basis::estimates_sentence;
-pub use comparison::{Comparison, EncodedAnalyses};
+pub use comparison::{Comparison, EncodedAnalyses, runs_to_read_at_once};
 pub use designs::{Design, DesignVerdict, note_on_omissions};
 pub use fabric_explain::{Bound, Cause, Diagnoses, Diagnosis};
 pub use fabric_measure::RequirementStatus;
