@@ -56,13 +56,17 @@ pub enum WindowEvent {
 /// If the load is done sooner, the window ends where a run would. Its `cores` are limited to one while it needs no more.
 pub fn run_window(
     experiment: &Experiment,
-    start: &HandOver,
+    start: HandOver,
     measured: Range<Time>,
     cores: &CoreShare,
     control: &RunControl<'_>,
     mut on_event: impl FnMut(WindowEvent),
 ) -> Result<WindowEnd, Error> {
-    let mut window = OpenWindow::new(experiment, (start, measured.end), cores, control);
+    cores.limit_to(1);
+    // Only the test of a cycle needs the start again, and as bytes that takes a fraction of the memory.
+    let bytes = postcard::to_stdvec(&start).expect("a hand-over is plain data");
+    let again = Box::new(move || postcard::from_bytes(&bytes).expect("these are its bytes"));
+    let mut window = OpenWindow::of(experiment, (start, again), measured.end, cores, control);
     window.run_until(measured.start, |records| on_event(WindowEvent::Records(records)))?;
     on_event(WindowEvent::WarmedUp(HandOver { now: measured.start, ..window.state() }));
     window.run_until(measured.end, |records| on_event(WindowEvent::Records(records)))?;
@@ -70,10 +74,14 @@ pub fn run_window(
     window.finish(|records| on_event(WindowEvent::Records(records)))
 }
 
+type Start<'a> = Box<dyn Fn() -> HandOver + 'a>;
+
 /// A window whose caller decides on the way how long it lasts.
 pub struct OpenWindow<'a> {
     experiment: &'a Experiment,
-    start: &'a HandOver,
+    began: Time,
+    /// Returns the state in which it began.
+    start: Start<'a>,
     expected_end: Time,
     cores: &'a CoreShare,
     control: &'a RunControl<'a>,
@@ -98,9 +106,27 @@ impl<'a> OpenWindow<'a> {
         control: &'a RunControl<'a>,
     ) -> Self {
         cores.limit_to(1);
-        let (nodes, first_records) = take_over(&experiment.fabric, start);
+        Self::of(
+            experiment,
+            (start.clone(), Box::new(|| start.clone())),
+            expected_end,
+            cores,
+            control,
+        )
+    }
+
+    fn of(
+        experiment: &'a Experiment,
+        (state, start): (HandOver, Start<'a>),
+        expected_end: Time,
+        cores: &'a CoreShare,
+        control: &'a RunControl<'a>,
+    ) -> Self {
+        let began = state.now;
+        let (nodes, first_records) = take_over(&experiment.fabric, state);
         Self {
             experiment,
+            began,
             start,
             expected_end,
             cores,
@@ -109,8 +135,8 @@ impl<'a> OpenWindow<'a> {
             first_records,
             cycles: CycleFinder::default(),
             work: Work::default(),
-            now: start.now,
-            next_event: start.now,
+            now: began,
+            next_event: began,
             is_done: false,
             is_drained: false,
         }
@@ -158,7 +184,7 @@ impl<'a> OpenWindow<'a> {
     ) -> Result<(), Error> {
         let (fabric, cores) = (&self.experiment.fabric, self.cores);
         let interval = barrier_interval(fabric);
-        let length = (self.expected_end - self.start.now).as_picos().max(1) as f64;
+        let length = (self.expected_end - self.began).as_picos().max(1) as f64;
         on_records(std::mem::take(&mut self.first_records));
         if self.is_drained || until <= self.next_event {
             self.now = if self.is_drained { self.now } else { self.now.max(until) };
@@ -186,7 +212,7 @@ impl<'a> OpenWindow<'a> {
                 records.sort_by_cached_key(|it| (it.at, it.node));
                 records.iter().for_each(|record| self.cycles.observe(record, fabric));
                 on_records(records);
-                cores.set_progress(((now - self.start.now).as_picos() as f64 / length).min(1.0));
+                cores.set_progress(((now - self.began).as_picos() as f64 / length).min(1.0));
                 // As in a run, an epoch that has begun keeps its last barrier.
                 self.next_event = report.next_event;
                 self.is_done = report.progress.busy_hosts == 0;
@@ -206,14 +232,14 @@ impl<'a> OpenWindow<'a> {
 
     /// Ends the window. Its last records have the nodes' totals and the messages that are still on their QPs.
     pub fn finish(mut self, on_records: impl FnOnce(Vec<Record>)) -> Result<WindowEnd, Error> {
-        let Self { experiment, start, cores, control, work, now, .. } = self;
+        let Self { experiment, began, cores, control, work, now, .. } = self;
         let fabric = &experiment.fabric;
         self.nodes.check_invariants(fabric, now)?;
         let (state, pairs_in_flight) = (self.state(), self.nodes.pairs_in_flight());
         // A watchdog would act on a cycle that lasts, but without one this is the only sign of a deadlock.
         let ends_in_cycle = has_cycle(&self.nodes.nodes, fabric);
         let mut out = Outbox::default();
-        let is_whole_run = self.is_done && start.now == Time::ZERO;
+        let is_whole_run = self.is_done && began == Time::ZERO;
         let finish = if is_whole_run { Node::finish } else { Node::finish_without_workload };
         self.nodes.nodes.into_iter().for_each(|node| finish(node, fabric, now, &mut out));
         out.records.iter().for_each(|record| self.cycles.observe(record, fabric));
@@ -223,9 +249,8 @@ impl<'a> OpenWindow<'a> {
         cores.limit_to(if has_no_cycle { 1 } else { crate::useful_threads(&fabric.topology) });
         let test =
             DeadlockTest { experiment, control, threads: cores.cores(), work, progress: 1.0 };
-        let states = |fabric: &Fabric| take_over(fabric, start).0.into_states();
-        let reports =
-            test.judge_cycles(Origin { at: start.now, states: &states }, &interventions)?;
+        let states = |fabric: &Fabric| take_over(fabric, (self.start)()).0.into_states();
+        let reports = test.judge_cycles(Origin { at: began, states: &states }, &interventions)?;
         let count = |incident| reports.iter().filter(|(it, _)| *it == incident).count() as u64;
         Ok(WindowEnd {
             state,
@@ -239,11 +264,11 @@ impl<'a> OpenWindow<'a> {
 }
 
 /// Returns the nodes at the hand-over, and the records of the operations that end with it.
-fn take_over(fabric: &Fabric, start: &HandOver) -> (Nodes, Vec<Record>) {
+fn take_over(fabric: &Fabric, start: HandOver) -> (Nodes, Vec<Record>) {
     let mut all = empty_fabric_at(fabric, start.now);
     let mut out = Outbox::default();
-    for host in &start.hosts {
-        all.nodes[host.runner.host().index()].adopt(fabric, start.now, host.clone(), &mut out);
+    for host in start.hosts {
+        all.nodes[host.runner.host().index()].adopt(fabric, start.now, host, &mut out);
         for arrival in out.arrivals.drain(..) {
             all.arrivals[arrival.node.index()].push(arrival);
         }

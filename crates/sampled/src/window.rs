@@ -136,7 +136,7 @@ impl PacketWindow<'_> {
         });
         let simulated = tallying.as_ref().unwrap_or(experiment);
         let end =
-            run_window(simulated, &start, measured.from..self.until, threads, &control, on_event)?;
+            run_window(simulated, start, measured.from..self.until, threads, &control, on_event)?;
         let WindowEnd {
             state,
             pairs_in_flight,
@@ -154,7 +154,7 @@ impl PacketWindow<'_> {
         let timeouts =
             crate::timeouts::at_end((&state, &pairs_in_flight), &records, settled, &loads, fabric);
         records.extend(paths(&state, fabric));
-        drop((start, state));
+        drop(state);
         let measured = self.measure(experiment, summary.clone(), records, measured)?;
         Ok(WindowResult {
             progress,

@@ -134,7 +134,8 @@ fn a_replay_of_the_durations_of_a_packet_run_ends_every_operation_when_that_did(
             exact.extend(ended(records));
         }
     };
-    run_window(experiment, &start, Time::ZERO..Time::NEVER, cores, control, on_event).unwrap();
+    run_window(experiment, start.clone(), Time::ZERO..Time::NEVER, cores, control, on_event)
+        .unwrap();
     let first_id = |it: &OperationRecord| {
         let load = &fabric.loads[it.load as usize];
         let LoadKind::Job(job) = &load.kind else { return None };

@@ -35,7 +35,7 @@ fn packets(experiment: &Experiment, start: &HandOver, until: Time) -> (Vec<Recor
     let control = RunControl { on_progress: &|_| {}, should_stop: &AtomicBool::new(false) };
     let threads = &CoreShare::fixed(1);
     let mut records = Vec::new();
-    let end = run_window(experiment, start, start.now..until, threads, &control, |event| {
+    let end = run_window(experiment, start.clone(), start.now..until, threads, &control, |event| {
         if let WindowEvent::Records(batch) = event {
             records.extend(batch);
         }
