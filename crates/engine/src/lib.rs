@@ -170,10 +170,28 @@ pub fn write_batches<T, E: From<Error>>(
     output: RunOutput,
     simulate: impl FnOnce(&mut dyn FnMut(Vec<Record>)) -> Result<T, E>,
 ) -> Result<T, E> {
+    write_batches_as(|recorder| recorder.of_estimate(), experiment, output, simulate)
+}
+
+/// Does as [`write_batches`], but gives every message a row, as [`write_records`] does.
+pub fn write_all_rows_of_batches<T, E: From<Error>>(
+    experiment: &Experiment,
+    output: RunOutput,
+    simulate: impl FnOnce(&mut dyn FnMut(Vec<Record>)) -> Result<T, E>,
+) -> Result<T, E> {
+    write_batches_as(|recorder| recorder.with_all_rows(), experiment, output, simulate)
+}
+
+fn write_batches_as<T, E: From<Error>>(
+    kind: fn(Recorder<'_>) -> Recorder<'_>,
+    experiment: &Experiment,
+    output: RunOutput,
+    simulate: impl FnOnce(&mut dyn FnMut(Vec<Record>)) -> Result<T, E>,
+) -> Result<T, E> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().map_err(Error::no_thread)?;
     let recorder =
         Recorder::new(experiment, &output.writer, output.summary).map_err(Error::from)?;
-    let recorder = recorder.of_estimate();
+    let recorder = kind(recorder);
     let (mut batcher, mut written) = (batcher::RecordBatcher::new(recorder, None, &pool), Ok(()));
     let result = simulate(&mut |records| {
         if written.is_ok() {

@@ -1,11 +1,13 @@
 //! One window of packets, as a pure function of the experiment and a hand-over.
 
+mod selection;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
 
 use fabric_check::{CheckReport, Promise, check_records};
 use fabric_engine::{
-    CoreShare, RunControl, RunOutput, WindowEnd, WindowEvent, run_window, write_records,
+    CoreShare, RunControl, RunOutput, WindowEvent, run_window, write_all_rows_of_batches,
 };
 use fabric_measure::metrics::Measures;
 use fabric_measure::{Loads, Metric, Metrics, Requirement, Setup};
@@ -22,14 +24,11 @@ use crate::Error;
 use crate::parts::Part;
 use crate::progress::{ProgressByPart, ProgressMeter, Stream};
 use crate::span::Span;
+use selection::Selection;
 
 /// Queues and pauses have settled this many base round trips after a hand-over. See
 /// `journal/220-the-hand-over.md`.
 const WARM_UP_ROUND_TRIPS: u64 = 12;
-
-/// A window that may hold the whole run keeps the records that only such a window needs, up to so many. Most are of messages
-/// inside scale-up domains, which no budget limits.
-const MAX_RECORDS_FOR_WHOLE_RUN: usize = 1 << 19;
 
 /// The packets' side of a window.
 pub(crate) struct PacketWindow<'a> {
@@ -69,7 +68,7 @@ pub(crate) struct WindowResult {
     /// The number of each promise that was broken, with one way in which it was.
     pub(crate) broken_promises: Vec<(u8, String)>,
     pub(crate) transmissions: u64,
-    /// See [`WindowEnd::is_whole_run`].
+    /// See [`fabric_engine::WindowEnd::is_whole_run`].
     pub(crate) is_whole_run: bool,
     /// Only a span of a run with full coverage has this, and it takes megabytes.
     pub(crate) of_span: Option<crate::full_coverage::Outcome>,
@@ -88,23 +87,41 @@ pub(crate) fn after_warm_up(span: Span, fabric: &Fabric) -> Span {
 
 impl PacketWindow<'_> {
     /// Simulates and measures the window. The result does not depend on the number of `threads`.
+    ///
+    /// Its records are measured and checked as those of any run are, by way of a temporary run folder.
     pub fn run(
         &self,
-        mut start: HandOver,
+        start: HandOver,
         threads: &CoreShare,
         should_stop: &AtomicBool,
     ) -> Result<WindowResult, Error> {
-        let Self { experiment, summary, .. } = *self;
+        let Self { experiment, until, .. } = *self;
+        let measured = after_warm_up(Span { from: start.now, until }, &experiment.fabric);
+        let scratch = scratch_folder()?;
+        let dir = scratch.path().join("window");
+        let summary = Summary { simulated_time_ns: until.as_nanos(), ..self.summary.clone() };
+        let output = RunOutput { writer: RunWriter::create(&dir, &summary, "")?, summary };
+        let control = &RunControl { on_progress: &|_| {}, should_stop };
+        let simulated = write_all_rows_of_batches(experiment, output, |write| {
+            let records = Selection::new(measured.from, &experiment.fabric, write);
+            self.simulate(start, measured, records, threads, control)
+        })?;
+        self.measure(&Run::open(&dir)?, measured, simulated)
+    }
+
+    /// Returns the part of the result that needs no tables.
+    fn simulate(
+        &self,
+        mut start: HandOver,
+        measured: Span,
+        mut records: Selection<'_>,
+        threads: &CoreShare,
+        control: &RunControl<'_>,
+    ) -> Result<WindowResult, Error> {
+        let Self { experiment, summary, until, .. } = *self;
         let fabric = &experiment.fabric;
         start.split_units(fabric);
-        let loads = Loads::of(summary);
-        let mut meter = None;
-        let measured = after_warm_up(Span { from: start.now, until: self.until }, fabric);
-        let mut records = Vec::new();
-        // A window that begins with the run may turn out to hold all of it. While it keeps every record for that case,
-        // this counts those that it would otherwise drop.
-        let mut spare_records = (measured.from == Time::ZERO).then_some(0);
-        let control = RunControl { on_progress: &|_| {}, should_stop };
+        let (loads, mut meter) = (Loads::of(summary), None);
         let on_event = |event| match event {
             WindowEvent::WarmedUp(state) => {
                 let begun = ProgressMeter::new(&loads, &fabric.topology, &state);
@@ -114,18 +131,7 @@ impl PacketWindow<'_> {
                 if let Some(meter) = &mut meter {
                     meter.add(&batch);
                 }
-                let from = measured.from;
-                let Some(spare) = &mut spare_records else {
-                    return records
-                        .extend(batch.into_iter().filter_map(|it| kept(it, from, fabric)));
-                };
-                *spare +=
-                    batch.iter().filter(|&it| kept(it.clone(), from, fabric).is_none()).count();
-                records.extend(batch);
-                if *spare > MAX_RECORDS_FOR_WHOLE_RUN {
-                    records = records.drain(..).filter_map(|it| kept(it, from, fabric)).collect();
-                    spare_records = None;
-                }
+                records.add(batch);
             }
         };
         let tallying = (start.now > Time::ZERO && experiment.is_condensed()).then(|| {
@@ -135,53 +141,30 @@ impl PacketWindow<'_> {
             tallying
         });
         let simulated = tallying.as_ref().unwrap_or(experiment);
-        let end =
-            run_window(simulated, start, measured.from..self.until, threads, &control, on_event)?;
-        let WindowEnd {
-            state,
-            pairs_in_flight,
-            transmissions,
-            deadlocks,
-            untested_cycles,
-            is_whole_run,
-        } = end;
-        let is_whole_run = is_whole_run && spare_records.is_some();
-        if spare_records.is_some() && !is_whole_run {
-            records = records.into_iter().filter_map(|it| kept(it, Time::ZERO, fabric)).collect();
-        }
-        let progress = meter.expect("the window has warmed up").finish(&state);
-        let settled = self.until - warm_up(fabric);
-        let timeouts =
-            crate::timeouts::at_end((&state, &pairs_in_flight), &records, settled, &loads, fabric);
-        records.extend(paths(&state, fabric));
-        drop(state);
-        let measured = self.measure(experiment, summary.clone(), records, measured)?;
+        let end = run_window(simulated, start, measured.from..until, threads, control, on_event)?;
+        let is_whole_run = end.is_whole_run && records.has_all();
+        let drops = records.finish(is_whole_run, paths(&end.state, fabric));
+        let (at_end, settled) = ((&end.state, &end.pairs_in_flight), until - warm_up(fabric));
         Ok(WindowResult {
-            progress,
-            timeouts,
-            transmissions,
-            deadlocks,
-            untested_cycles,
+            timeouts: crate::timeouts::at_end(at_end, &drops, settled, &loads, fabric),
+            progress: meter.expect("the window has warmed up").finish(&end.state),
+            transmissions: end.transmissions,
+            deadlocks: end.deadlocks,
+            untested_cycles: end.untested_cycles,
             is_whole_run,
-            ..measured
+            ..WindowResult::default()
         })
     }
 
-    /// Measures and checks the `records` as those of any run are, by way of a temporary run folder.
+    /// Completes what was `simulated` from the tables of its `run`, which cover this `span`.
     fn measure(
         &self,
-        experiment: &Experiment,
-        summary: Summary,
-        records: Vec<Record>,
+        run: &Run,
         span: Span,
+        simulated: WindowResult,
     ) -> Result<WindowResult, Error> {
-        let scratch = scratch_folder()?;
-        let dir = scratch.path().join("window");
-        let summary = Summary { simulated_time_ns: span.until.as_nanos(), ..summary };
-        let output = RunOutput { writer: RunWriter::create(&dir, &summary, "")?, summary };
-        write_records(experiment, records, output)?;
-        let run = Run::open(&dir)?;
-        let records = Records::read(&run)?;
+        let experiment = self.experiment;
+        let records = Records::read(run)?;
         let measures = Measures::of(&run.summary, &records, Some(&self.setup(experiment)))?;
         let (mut paused, mut paused_switches) = (PausedTimes::default(), BTreeSet::new());
         let topology = &experiment.fabric.topology;
@@ -194,8 +177,6 @@ impl PacketWindow<'_> {
             }
         })?;
         Ok(WindowResult {
-            progress: ProgressByPart::new(),
-            timeouts: BTreeMap::new(),
             figures: of_finished(&measures),
             parts_paused: parts_paused(&measures),
             paused: paused.of_worst_queues(),
@@ -205,12 +186,8 @@ impl PacketWindow<'_> {
             failed_messages: run.summary.messages.failed,
             resent_packets: measures.congestion.resent_packets,
             watchdog: [run.summary.watchdog.releases, run.summary.watchdog.escapes],
-            deadlocks: 0,
-            untested_cycles: 0,
-            broken_promises: broken_promises(&check_records(&run, &records)?),
-            transmissions: 0,
-            is_whole_run: false,
-            of_span: None,
+            broken_promises: broken_promises(&check_records(run, &records)?),
+            ..simulated
         })
     }
 
