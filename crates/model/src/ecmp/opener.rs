@@ -40,7 +40,7 @@ impl QpOpener {
             self.picker.pick_apart(dst, identity, fabric)
         } else {
             let has_choice = EntropyPicker::needs_routes(self.host, &fabric.topology);
-            let routes = has_choice.then(|| &tracer.routes_and_key(self.host).0);
+            let routes = has_choice.then(|| tracer.routes(self.host));
             self.picker.pick(dst, identity, routes, fabric)
         };
         path.map(|path| (path.port, path.entropy))

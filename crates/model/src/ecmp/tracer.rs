@@ -1,6 +1,6 @@
 //! Reconstructs each QP's path after a run, so that packets do not have to record their paths.
 
-use std::sync::OnceLock;
+use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use smallvec::{SmallVec, smallvec};
@@ -9,7 +9,7 @@ use super::{EntropyPicker, Header, QpIdentity, QpPath, choose_port, key_of};
 use crate::fabric::Fabric;
 use crate::ids::{MessageId, NodeId, PortId, Priority};
 use crate::settings::QpCount;
-use crate::topology::{Outages, Routes};
+use crate::topology::{Outages, Routes, RoutesOfNodes};
 use crate::workload::launch_of;
 
 /// Repeats the ECMP choices of NICs and switches. A fault or an RTO can later move a QP to another
@@ -17,9 +17,9 @@ use crate::workload::launch_of;
 /// QP has moved.
 pub struct Tracer<'a> {
     fabric: &'a Fabric,
-    outages: Outages,
-    /// Each node's forwarding table and hash key, computed when first needed.
-    nodes: Vec<OnceLock<(Routes, u64)>>,
+    routes: Arc<RoutesOfNodes>,
+    /// Each node's hash key.
+    keys: Vec<u64>,
 }
 
 /// The QPs that have been traced so far. A QP's path depends on those that its sender opened
@@ -66,8 +66,9 @@ impl<'a> Tracer<'a> {
         fabric: &'a Fabric,
         lost: impl Iterator<Item = (NodeId, NodeId)>,
     ) -> Self {
-        let nodes = vec![OnceLock::new(); fabric.topology.node_count()];
-        Self { fabric, outages: Outages::between(lost, &fabric.topology), nodes }
+        let Fabric { topology, seed, .. } = fabric;
+        let keys = topology.nodes().map(|node| key_of(node, *seed)).collect();
+        Self { fabric, routes: topology.routes_around(Outages::between(lost, topology)), keys }
     }
 
     /// Returns the equal-cost ports of `switch` for a packet from `src` to `dst`, and the packet's
@@ -80,9 +81,9 @@ impl<'a> Tracer<'a> {
         is_data: bool,
     ) -> (&[PortId], u32) {
         let Fabric { topology, settings, .. } = self.fabric;
-        let (routes, key) = self.routes_and_key(switch);
+        let (routes, key) = (self.routes(switch), self.keys[switch.index()]);
         let header = Header { src, dst, entropy, is_data };
-        let hash = settings.routing.hash.of_header(header, *key, switch, self.fabric);
+        let hash = settings.routing.hash.of_header(header, key, switch, self.fabric);
         (routes.ports_to(dst, topology), hash)
     }
 
@@ -116,7 +117,7 @@ impl<'a> Tracer<'a> {
             .entry(src)
             .or_insert_with(|| EntropyPicker::new(self.fabric, src));
         let has_choice = EntropyPicker::needs_routes(src, topology);
-        let routes = has_choice.then(|| &self.routes_and_key(src).0);
+        let routes = has_choice.then(|| self.routes(src));
         let QpPath { port, entropy } = entropy_picker.pick(dst, identity, routes, self.fabric)?;
         self.trace((src, port), dst, entropy)
     }
@@ -166,9 +167,7 @@ impl<'a> Tracer<'a> {
         self.fabric
     }
 
-    pub(super) fn routes_and_key(&self, node: NodeId) -> &(Routes, u64) {
-        let Fabric { topology, seed, .. } = self.fabric;
-        let routes = || Routes::around(node, topology, &self.outages);
-        self.nodes[node.index()].get_or_init(|| (routes(), key_of(node, *seed)))
+    pub(super) fn routes(&self, node: NodeId) -> &Routes {
+        self.routes.of(node, &self.fabric.topology)
     }
 }

@@ -15,6 +15,7 @@ mod paths;
 mod port_names;
 mod routes;
 mod servers;
+mod shared_routes;
 mod twins;
 
 use std::cmp::Reverse;
@@ -32,6 +33,7 @@ pub use servers::{GpuArchitecture, ScaleUp};
 
 use crate::ids::{NodeId, PortId};
 use crate::units::{Bytes, Duration, Length, Rate};
+pub(crate) use shared_routes::RoutesOfNodes;
 use twins::Twins;
 
 /// A node's tier. A switch's tier follows from its distance to the nearest host.
@@ -160,6 +162,8 @@ pub struct Topology {
     route_targets: Vec<RouteTarget>,
     routing_nodes: Arc<[RoutingNode]>,
     twins: Arc<Twins>,
+    #[serde(skip)]
+    shared_routes: shared_routes::SharedRoutes,
     /// The connected component of each routing node, named by its lowest switch. Hosts do not
     /// forward, so they join no components.
     components: Vec<u32>,
@@ -200,6 +204,7 @@ impl Topology {
             route_targets,
             routing_nodes: routing_nodes.into(),
             twins: Arc::default(),
+            shared_routes: Default::default(),
             components: Vec::new(),
             roles: Default::default(),
             ids_in_file: Vec::new(),

@@ -129,7 +129,7 @@ impl Table<'_> {
 }
 
 /// The pairs of neighbouring routing nodes between which all links are down.
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 pub(crate) struct Outages(FxHashSet<(u32, u32)>);
 
 impl Outages {
