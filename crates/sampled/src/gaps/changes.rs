@@ -9,6 +9,7 @@ use fabric_model::units::{Duration, Time};
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
+use super::drift::MAX_DRIFT;
 use crate::span::Span;
 
 /// All that faults do to the links between switches at one instant. The links of a host count too, if switches have a
@@ -30,6 +31,8 @@ pub(super) struct Change<'a> {
     known: FxHashMap<(NodeId, u64), Crossing>,
     /// The same by the classes of the sender and the receiver.
     of_hosts: FxHashMap<[u64; 2], Crossing>,
+    /// When those two are next emptied.
+    forgets_at: Time,
     has_host_links: bool,
 }
 
@@ -96,6 +99,7 @@ impl<'a> Change<'a> {
             is_settled: !is_mixed && previous_end.is_none_or(|it| it < at),
             known: FxHashMap::default(),
             of_hosts: FxHashMap::default(),
+            forgets_at: out_of_reach(stale.until),
             has_host_links: ports.iter().any(|it| topology.is_host(it.0)),
             ports,
             dead,
@@ -119,9 +123,18 @@ impl<'a> Change<'a> {
             is_settled: !fabric.faults.iter().any(cuts_links),
             known: FxHashMap::default(),
             of_hosts: FxHashMap::default(),
+            forgets_at: Time::NEVER,
             has_host_links: ports.iter().any(|it| topology.is_host(it.0)),
             ports,
             dead: Ports::default(),
+        }
+    }
+
+    /// Frees the crossings that it remembers, if few transfers can still meet it by `now`. Those of a hall take 20 MB.
+    pub fn forget_if_past(&mut self, now: Time) {
+        if now > self.forgets_at {
+            (self.known, self.of_hosts) = Default::default();
+            self.forgets_at = out_of_reach(now);
         }
     }
 
@@ -218,6 +231,11 @@ impl<'a> Change<'a> {
             }
         }
     }
+}
+
+/// Returns a time from which no [drift](super::drift) takes a transfer back to the time `at`.
+fn out_of_reach(at: Time) -> Time {
+    at + at.elapsed().scaled(MAX_DRIFT)
 }
 
 pub(super) fn peer_at((node, port): (NodeId, PortId), topology: &Topology) -> NodeId {
