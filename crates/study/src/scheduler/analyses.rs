@@ -20,6 +20,7 @@ const CORES_PER_ANALYSIS: usize = 6;
 pub struct EarlyAnalyses {
     /// How many schemes the verdict will compare.
     schemes: usize,
+    min_messages: u64,
     done: Mutex<EncodedAnalyses>,
     under_way: Mutex<usize>,
     has_ended: Condvar,
@@ -32,7 +33,7 @@ impl EarlyAnalyses {
     /// For a comparison of so many `schemes`.
     pub fn new(schemes: usize) -> Self {
         let (done, under_way, has_ended) = Default::default();
-        Self { schemes, done, under_way, has_ended }
+        Self { schemes, min_messages: MIN_MESSAGES, done, under_way, has_ended }
     }
 
     /// Takes those that have been made.
@@ -49,7 +50,8 @@ impl EarlyAnalyses {
         cores: usize,
         should_stop: &Arc<AtomicBool>,
     ) {
-        let is_large = run.summary.digest.is_some() && run.summary.messages.total >= MIN_MESSAGES;
+        let is_large =
+            run.summary.digest.is_some() && run.summary.messages.total >= self.min_messages;
         if !is_large || rayon::current_num_threads() > cores {
             return;
         }
@@ -75,5 +77,42 @@ impl Drop for Turn<'_> {
     fn drop(&mut self) {
         *self.0.under_way.lock().expect(NOT_POISONED) -= 1;
         self.0.has_ended.notify_all();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use fabric_scenario::Request;
+    use fabric_verdict::Comparison;
+
+    use super::*;
+    use crate::{BatchControl, PlannedRun, Scheduler};
+
+    #[test]
+    fn large_runs_are_analysed_as_they_end_and_the_verdict_then_needs_none_of_their_tables() {
+        let text = "schemes = ['dcqcn', 'hpcc']\ntopology = { kind = 'star', hosts = 4 }\n\
+                    training = [{ ranks = 4, bytes = '4MiB' }]";
+        let request = Request { text: Some(text.to_owned()), ..Request::default() };
+        let scenario = Arc::new(Scenario::load(&request).unwrap());
+        for (min_messages, analysed) in [(MIN_MESSAGES, 0), (1, 4)] {
+            let out = tempfile::tempdir().unwrap();
+            let early = Arc::new(EarlyAnalyses { min_messages, ..EarlyAnalyses::new(2) });
+            let scheduler = Scheduler::new(rayon::current_num_threads());
+            let scheduler = Scheduler { analyses: Some(early.clone()), ..scheduler };
+            let control = BatchControl { on_progress: &|_| {}, should_stop: &Arc::default() };
+            let runs =
+                scheduler.run(&PlannedRun::all(&scenario, 1..3, out.path()), &control).unwrap();
+            let verdict = |analyses: &EncodedAnalyses| {
+                let comparison =
+                    Comparison::with_analyses(&runs, runs.first(), &Setup::of, analyses);
+                comparison.unwrap().verdict.json()
+            };
+            let (analyses, from_tables) = (early.take(), verdict(&EncodedAnalyses::new()));
+            assert_eq!(analyses.len(), analysed);
+            analyses
+                .keys()
+                .for_each(|dir| std::fs::remove_file(dir.join("messages.parquet")).unwrap());
+            assert_eq!(verdict(&analyses), from_tables);
+        }
     }
 }
