@@ -9,7 +9,6 @@ use fabric_model::units::{Duration, Time};
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
-use super::drift::MAX_DRIFT;
 use crate::span::Span;
 
 /// All that faults do to the links between switches at one instant. The links of a host count too, if switches have a
@@ -27,14 +26,17 @@ pub(super) struct Change<'a> {
     tables: Tracer<'a>,
     /// Whether switches are sure to use those routes, so that a QP's hash tells its path.
     is_settled: bool,
-    /// The [`Crossing`] of sprayed packets, by switch and [`Self::class_of`] the receiver.
-    known: FxHashMap<(NodeId, u64), Crossing>,
+    /// The [`Crossing`] of sprayed packets, by [`Self::class_of`] the receiver.
+    known: FxHashMap<u64, OfSwitches>,
     /// The same by the classes of the sender and the receiver.
     of_hosts: FxHashMap<[u64; 2], Crossing>,
-    /// When those two are next emptied.
-    forgets_at: Time,
     has_host_links: bool,
+    /// By node, how many switches there are up to it, and whether it has any of the `ports` or the `dead` ones.
+    nodes: Vec<(u32, bool)>,
 }
+
+/// The crossings from each switch to one class of receivers, as far as they have been needed.
+type OfSwitches = Vec<Option<Crossing>>;
 
 /// The shares of some packets that cross the links of a [`Change`].
 #[derive(Clone, Copy, Default)]
@@ -99,8 +101,8 @@ impl<'a> Change<'a> {
             is_settled: !is_mixed && previous_end.is_none_or(|it| it < at),
             known: FxHashMap::default(),
             of_hosts: FxHashMap::default(),
-            forgets_at: out_of_reach(stale.until),
             has_host_links: ports.iter().any(|it| topology.is_host(it.0)),
+            nodes: nodes_of(ports.iter().chain(&dead), topology),
             ports,
             dead,
         }
@@ -123,18 +125,10 @@ impl<'a> Change<'a> {
             is_settled: !fabric.faults.iter().any(cuts_links),
             known: FxHashMap::default(),
             of_hosts: FxHashMap::default(),
-            forgets_at: Time::NEVER,
             has_host_links: ports.iter().any(|it| topology.is_host(it.0)),
+            nodes: nodes_of(&ports, topology),
             ports,
             dead: Ports::default(),
-        }
-    }
-
-    /// Frees the crossings that it remembers, if few transfers can still meet it by `now`. Those of a hall take 20 MB.
-    pub fn forget_if_past(&mut self, now: Time) {
-        if now > self.forgets_at {
-            (self.known, self.of_hosts) = Default::default();
-            self.forgets_at = out_of_reach(now);
         }
     }
 
@@ -144,7 +138,9 @@ impl<'a> Change<'a> {
         if let Some(&known) = self.of_hosts.get(&key) {
             return known;
         }
-        let found = self.beyond(src, dst);
+        let mut known = self.known.remove(&key[1]).unwrap_or_default();
+        let found = self.beyond(src, dst, &mut known);
+        self.known.insert(key[1], known);
         if !self.has_host_links {
             self.of_hosts.insert(key, found);
         }
@@ -174,29 +170,43 @@ impl<'a> Change<'a> {
     }
 
     /// Returns the crossing of sprayed packets on their way from `node` to `dst`.
-    fn beyond(&mut self, node: NodeId, dst: NodeId) -> Crossing {
-        let (topology, key) = (self.topology(), (node, self.class_of(dst)));
-        let mut ports = match topology.is_host(node) {
-            _ if node == dst => return Crossing::default(),
-            true => Vec::from_iter(topology.ports_towards(node, dst)),
-            false => match self.known.get(&key) {
-                Some(&known) => return known,
-                None => self.tables.next_hops(node, (node, dst), 0, true).0.to_vec(),
-            },
-        };
-        ports.retain(|&port| !self.dead.contains(&(node, port)));
+    #[inline]
+    fn beyond(&self, node: NodeId, dst: NodeId, known: &mut OfSwitches) -> Crossing {
+        let (topology, place) = (self.topology(), self.nodes[node.index()].0 as usize);
+        if node == dst {
+            return Crossing::default();
+        } else if topology.is_host(node) {
+            return self.over(node, topology.ports_towards(node, dst), dst, known);
+        } else if let Some(&Some(found)) = known.get(place) {
+            return found;
+        }
+        let ports = self.tables.next_hops(node, (node, dst), 0, true).0;
+        let found = self.over(node, ports.iter().copied(), dst, known);
+        known.resize(known.len().max(place + 1), None);
+        *known[place].insert(found)
+    }
+
+    /// Does as [`Self::beyond`] for a `node` that sends them by any of these `ports` that works.
+    #[inline(never)]
+    fn over(
+        &self,
+        node: NodeId,
+        ports: impl Iterator<Item = PortId>,
+        dst: NodeId,
+        known: &mut OfSwitches,
+    ) -> Crossing {
+        let is_struck = self.nodes[node.index()].1;
+        let ports =
+            Vec::from_iter(ports.filter(|&it| !(is_struck && self.dead.contains(&(node, it)))));
         let (at_dead_end, weight) = (self.is_dead_end(node, &ports), 1.0 / ports.len() as f32);
         let mut sum = Crossing::default();
         for port in ports {
-            let own = match self.ports.contains(&(node, port)) {
+            let own = match is_struck && self.ports.contains(&(node, port)) {
                 true => Crossing { share: 1.0, at_dead_end: at_dead_end.into() },
-                false => self.beyond(peer_at((node, port), topology), dst),
+                false => self.beyond(peer_at((node, port), self.topology()), dst, known),
             };
             sum.share += weight * own.share;
             sum.at_dead_end += weight * own.at_dead_end;
-        }
-        if !topology.is_host(node) {
-            self.known.insert(key, sum);
         }
         sum
     }
@@ -233,9 +243,19 @@ impl<'a> Change<'a> {
     }
 }
 
-/// Returns a time from which no [drift](super::drift) takes a transfer back to the time `at`.
-fn out_of_reach(at: Time) -> Time {
-    at + at.elapsed().scaled(MAX_DRIFT)
+/// Returns the [`Change::nodes`] of a change that has these `ports`.
+fn nodes_of<'p>(
+    ports: impl IntoIterator<Item = &'p (NodeId, PortId)>,
+    topology: &Topology,
+) -> Vec<(u32, bool)> {
+    let mut switches = 0;
+    let of_node = |node| {
+        switches += u32::from(!topology.is_host(node));
+        (switches, false)
+    };
+    let mut nodes = Vec::from_iter(topology.nodes().map(of_node));
+    ports.into_iter().for_each(|(node, _)| nodes[node.index()].1 = true);
+    nodes
 }
 
 pub(super) fn peer_at((node, port): (NodeId, PortId), topology: &Topology) -> NodeId {

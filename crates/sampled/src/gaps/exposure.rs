@@ -142,8 +142,7 @@ impl<'a> ExposureMeter<'a> {
         fluid: Option<&Fluid<'_>>,
         loads: &Loads<'_>,
     ) {
-        let (fabric, now) = (self.fabric, fluid.map_or(Time::ZERO, Fluid::now));
-        self.changes.iter_mut().for_each(|it| it.forget_if_past(now));
+        let fabric = self.fabric;
         let fluid = fluid.filter(|_| fabric.settings.has_one_path_per_qp());
         let recovery = time_to_recover(fabric.settings.plain_timers(), fabric);
         for record in records {
