@@ -71,7 +71,18 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         // A server that is only slow must not cost its workers their leases.
         .answer(Server::heartbeat)
         .route_layer(from_fn(require_protocol))
-        // The stores do without etcd.
+        .merge(of_stores())
+        .route_layer(from_fn(keep_from_browsers))
+        .with_state(server.clone())
+        .merge(pages)
+        .layer(from_fn(super::access::restrict))
+        .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
+        .layer(from_fn(with_errors_as_json))
+}
+
+/// The stores do without etcd.
+fn of_stores() -> Router<Arc<Server>> {
+    Router::new()
         .route(&format!("{OWN_FILES}/{{hash}}"), get(download_own))
         .answer(Server::store_copies)
         .answer(Server::exchange)
@@ -94,12 +105,6 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         .answer(Server::find_earlier_results)
         .answer(|server, _: GetStoreVersion| async move { Ok(*super::lock(&server.version)) })
         .answer(|server, _: GetPeerStatus| async move { Ok(server.peer_status()) })
-        .route_layer(from_fn(keep_from_browsers))
-        .with_state(server.clone())
-        .merge(pages)
-        .layer(from_fn(super::access::restrict))
-        .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
-        .layer(from_fn(with_errors_as_json))
 }
 
 /// Gives axum's own refusals, such as that of a body which it cannot read, the form of the API's errors.
