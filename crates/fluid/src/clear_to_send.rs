@@ -4,11 +4,11 @@
 use fabric_model::ecmp::QpOpener;
 use fabric_model::ids::NodeId;
 use fabric_model::workload::ReadyMessage;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Picos;
 use crate::context::{Context, Delivery};
+use crate::directory::Directory;
 use crate::routing::{Address, Hops, by_hash};
 
 /// What a [`Delivery`] has in place of a QP.
@@ -17,11 +17,11 @@ const NO_QP: u32 = u32::MAX;
 /// The routes of one host's clear-to-sends, by destination, priority and channel.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct ClearToSends {
-    ways: FxHashMap<u64, Way>,
+    ways: Directory<Way>,
     sent: u64,
 }
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 struct Way {
     /// It is empty if a fault has cut the route.
     links: Hops,
@@ -33,9 +33,7 @@ struct Way {
 impl ClearToSends {
     #[inline]
     pub fn prefetch(&self, key: u64) {
-        if let Some(way) = self.ways.get(&key) {
-            fabric_model::prefetch(way);
-        }
+        self.ways.prefetch(key);
     }
 
     /// Sends a clear-to-send whose connection has this `key`. Returns false if it needs a QP,
@@ -49,7 +47,7 @@ impl ClearToSends {
         opener: &mut QpOpener,
         cx: &mut Context<'_>,
     ) -> bool {
-        let way = self.ways.entry(key).or_insert_with(|| Way::new(src, ready, opener, cx));
+        let way = self.ways.get_or_insert_with(key, || Way::new(src, ready, opener, cx));
         if way.epoch != cx.net.epoch {
             *way = Way::new(src, ready, opener, cx);
         }

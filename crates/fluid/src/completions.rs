@@ -19,18 +19,40 @@ pub(crate) struct Completion {
     pub at: Picos,
     /// The slot of the QP.
     pub qp: u32,
-    /// The joined unit of which the message is a piece. It serves only to prefetch that.
-    pub join: Option<JoinId>,
-    pub is_acked: bool,
-    /// The message's channel, which serves only to prefetch its connection.
-    pub channel: u8,
+    /// From the lowest bit: whether the message is acknowledged, its channel, and its joined unit. If these were fields, the
+    /// processor would wait for their stores whenever a new completion is moved.
+    rest: u32,
 }
 
 impl Completion {
+    const CHANNEL_SHIFT: u32 = 1;
+    const JOIN_SHIFT: u32 = 8;
+
     /// Returns the completion of a `message` on the QP in this `slot`.
     #[inline(always)]
     pub fn of(message: &Posted, slot: u32, at: Picos, is_acked: bool) -> Self {
-        Self { at, qp: slot, join: message.join, is_acked, channel: message.ready.channel }
+        let join = message.join.map_or(0, JoinId::get);
+        let channel = u32::from(message.ready.channel % 128);
+        let rest = u32::from(is_acked) | channel << Self::CHANNEL_SHIFT | join << Self::JOIN_SHIFT;
+        Self { at, qp: slot, rest }
+    }
+
+    #[inline(always)]
+    pub fn is_acked(self) -> bool {
+        self.rest & 1 == 1
+    }
+
+    /// Returns the low bits of the message's channel, which serve only to prefetch its connection.
+    #[inline(always)]
+    pub fn channel(self) -> u8 {
+        self.rest as u8 >> Self::CHANNEL_SHIFT
+    }
+
+    /// Returns the joined unit that is likely to be concerned. This serves only to prefetch it: ACKs that have waited in paused
+    /// queues can overtake each other, and each still ends the oldest message of its QP.
+    #[inline(always)]
+    pub fn join(self) -> Option<JoinId> {
+        JoinId::new(self.rest >> Self::JOIN_SHIFT)
     }
 }
 
@@ -39,7 +61,7 @@ pub(crate) struct Completions {
     pub timed: Timetable<Completion>,
     queued: Vec<QueuedAck>,
     /// The joined units, which end when all their pieces have.
-    pub joins: Box<Joins>,
+    pub joins: Joins,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -6,12 +6,12 @@ use fabric_model::ids::NodeId;
 use fabric_model::packet::HostEvent;
 use fabric_model::topology::Topology;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
-use crate::clock::{NEVER, Picos, SLOT};
+use crate::clock::{Picos, SLOT};
 use crate::context::{Context, Delivery, Post};
 use crate::host::Host;
 use crate::nic::Visits;
+use crate::times::Times;
 
 /// Where a host is: the index of its domain, and its index in that.
 #[derive(Debug, Clone, Copy, Default)]
@@ -39,27 +39,27 @@ pub(crate) fn layout(topology: &Topology) -> (Vec<Vec<NodeId>>, Vec<Place>) {
 #[repr(align(64))]
 pub(crate) struct Domain {
     /// For each host, when its next event is due, and when its NIC next has something to do.
-    events: SmallVec<[Picos; 8]>,
-    wakes: SmallVec<[Picos; 8]>,
+    events: Times,
+    wakes: Times,
     pub hosts: Vec<Host>,
     number: u32,
 }
 
 impl Domain {
     pub fn new(number: u32, hosts: Vec<Host>) -> Self {
-        let events = hosts.iter().map(Host::next_event).collect();
-        Self { events, wakes: hosts.iter().map(|host| host.nic.wakes_at).collect(), hosts, number }
+        let events = Times::new(hosts.iter().map(Host::next_event));
+        Self {
+            events,
+            wakes: Times::new(hosts.iter().map(|host| host.nic.wakes_at)),
+            hosts,
+            number,
+        }
     }
 
     /// Returns when any host next has something to do.
     #[inline]
     pub fn next_event(&self) -> Picos {
-        self.events
-            .iter()
-            .zip(&self.wakes)
-            .map(|(&event, &wake)| event.min(wake))
-            .min()
-            .unwrap_or(NEVER)
+        self.events.least().0.min(self.wakes.least().0)
     }
 
     #[inline]
@@ -88,12 +88,7 @@ impl Domain {
         let mut events = 0;
         let earliest = cx.step.from - cx.step.from % SLOT;
         loop {
-            let (mut index, mut at) = (0, NEVER);
-            for (other, &event) in self.events.iter().enumerate() {
-                if event < at {
-                    (index, at) = (other, event);
-                }
-            }
+            let (at, index) = self.events.least();
             if at >= cx.step.until {
                 return events;
             }
@@ -101,13 +96,25 @@ impl Domain {
             let host = &mut self.hosts[index];
             host.handle_event(index as u32, at, earliest, cx);
             self.events[index] = host.next_event();
-            for event in cx.out.events.iter_mut().flat_map(|it| it.drain(..)) {
-                let place = places[event.host.index()];
-                if place.domain == self.number {
-                    self.receive(place.index, event, earliest);
-                } else {
-                    outgoing.push(event);
-                }
+            if let Some(sent) = cx.out.events.as_mut().filter(|it| !it.is_empty()) {
+                self.pass_on(sent, (places, earliest), outgoing);
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn pass_on(
+        &mut self,
+        events: &mut Vec<HostEvent>,
+        (places, earliest): (&[Place], Picos),
+        outgoing: &mut Vec<HostEvent>,
+    ) {
+        for event in events.drain(..) {
+            let place = places[event.host.index()];
+            if place.domain == self.number {
+                self.receive(place.index, event, earliest);
+            } else {
+                outgoing.push(event);
             }
         }
     }
@@ -119,39 +126,42 @@ impl Domain {
             return;
         }
         let (mut posts, mut due) = (std::mem::take(&mut cx.posts), std::mem::take(&mut cx.due));
-        for (post, ready) in posts.iter().zip(&due) {
-            self.hosts[post.host as usize].nic.prefetch_connection(ready);
-        }
+        let (hosts, mut lacks_room) = (&mut self.hosts[..], false);
         for (post, ready) in posts.iter_mut().zip(&due) {
-            self.hosts[post.host as usize].nic.assign(ready, post, cx);
+            hosts[post.host as usize].nic.assign(ready, post, cx);
         }
-        for post in &posts {
-            let qp = self.hosts[post.host as usize].nic.qps.get(post.slot as usize);
-            qp.inspect(|it| it.prefetch_place_of_message());
+        for (&post, ready) in posts.iter().zip(&due) {
+            hosts[post.host as usize].nic.prefetch_for_posting(ready, post);
         }
         for (&post, ready) in posts.iter().zip(&due).filter(|it| it.0.slot != Post::SENT) {
-            let nic = &mut self.hosts[post.host as usize].nic;
+            let nic = &mut hosts[post.host as usize].nic;
             nic.post(ready, post, cx);
             self.wakes[post.host as usize] = nic.wakes_at;
+            lacks_room |= nic.lacks_room();
         }
-        for post in posts.drain(..).filter(|it| it.slot != Post::SENT) {
-            self.hosts[post.host as usize].nic.make_room();
+        if lacks_room {
+            for post in posts.iter().filter(|it| it.slot != Post::SENT) {
+                hosts[post.host as usize].nic.make_room();
+            }
         }
+        posts.clear();
         due.clear();
         (cx.posts, cx.due) = (posts, due);
     }
 
     #[inline(always)]
     pub fn prefetch(&self, stage: usize, until: Picos) {
-        for (host, _) in self.hosts.iter().zip(&self.events).filter(|it| *it.1 < until) {
-            host.prefetch(stage, until);
-        }
+        self.events.for_each_before(
+            until,
+            #[inline(always)]
+            |index| self.hosts[index].prefetch(stage, until),
+        );
     }
 
-    /// Iterates over the indexes of the hosts whose NICs have something to do before `until`.
-    #[inline]
-    pub fn senders(&self, until: Picos) -> impl Iterator<Item = usize> {
-        self.wakes.iter().enumerate().filter(move |it| *it.1 < until).map(|it| it.0)
+    /// Calls `act` with the index of each host whose NIC has something to do before `until`.
+    #[inline(always)]
+    pub fn for_each_sender(&self, until: Picos, act: impl FnMut(usize)) {
+        self.wakes.for_each_before(until, act);
     }
 
     /// Lets the NIC of the host at this `index` send.
@@ -170,9 +180,9 @@ impl Domain {
     }
 
     pub fn follow_routes(&mut self, cx: &Context<'_>) {
-        for (host, wake) in self.hosts.iter_mut().zip(&mut self.wakes) {
+        for (index, host) in self.hosts.iter_mut().enumerate() {
             host.nic.follow_routes(cx);
-            *wake = host.nic.wakes_at;
+            self.wakes[index] = host.nic.wakes_at;
         }
     }
 }

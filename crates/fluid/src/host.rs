@@ -9,8 +9,9 @@ use fabric_model::ids::QpId;
 use fabric_model::packet::HostEvent;
 use fabric_model::record::{Ending, Event, Posting};
 use fabric_model::settings::QpCount;
-use fabric_model::workload::launch_of;
-use fabric_model::{WorkloadRunner, prefetch};
+use fabric_model::units::Time;
+use fabric_model::workload::{Counted, ReadyMessage, launch_of};
+use fabric_model::{Outbox, WorkloadRunner, prefetch};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::{NEVER, Picos, picos, time};
@@ -70,27 +71,32 @@ impl Host {
                 self.runner.prefetch(1);
             }
             2 => {
-                self.runner.prefetch_due(time(until));
+                let mut channels = 0;
                 for delivery in self.deliveries.before(until) {
-                    self.runner.prefetch_channel(delivery.envelope.channel);
+                    channels |= 1_u64.wrapping_shl(delivery.envelope.channel.into());
                 }
                 for completion in completions.before(until) {
+                    channels |= 1_u64.wrapping_shl(completion.channel().into());
                     let qp = &self.nic.qps[completion.qp as usize];
                     prefetch(&qp.arriving);
                     prefetch(&qp.messages);
-                    prefetch(&qp.posted);
-                    prefetch(&qp.tally);
-                    self.runner.prefetch_channel(completion.channel);
-                    completion.join.inspect(|&id| joins.prefetch(id, false));
+                    match completion.join() {
+                        Some(id) => joins.prefetch(id, false),
+                        None => {
+                            prefetch(&qp.posted);
+                            prefetch(&qp.tally);
+                        }
+                    }
                 }
+                self.runner.prefetch_due(time(until), channels);
             }
             _ => {
                 for completion in completions.before(until) {
-                    self.nic.qps[completion.qp as usize]
-                        .messages
-                        .front()
-                        .inspect(|it| prefetch(*it));
-                    completion.join.inspect(|&id| joins.prefetch(id, true));
+                    let qp = &self.nic.qps[completion.qp as usize];
+                    qp.messages.front().inspect(|it| prefetch(*it));
+                    if let Some(id) = completion.join() {
+                        self.nic.prefetch_for_ending(id);
+                    }
                 }
             }
         }
@@ -113,44 +119,65 @@ impl Host {
 
     /// Handles the event that is due `at` that time, but no sooner than `earliest`. The host has this
     /// `index` in its domain.
-    #[inline]
+    #[inline(always)]
     pub fn handle_event(&mut self, index: u32, at: Picos, earliest: Picos, cx: &mut Context<'_>) {
         let fabric = cx.net.fabric;
         let recorded_at = at.max(earliest);
         self.clock = self.clock.max(recorded_at);
         let now = time(self.clock);
-        self.runner.swap_due(&mut cx.due);
-        if self.deliveries.next_time() == at {
-            let &Delivery { posted_at, src, qp, sequence, ref envelope, .. } =
-                self.deliveries.take();
-            let id = envelope.id;
-            if let Some(slice) = id.cleared_message() {
-                self.clearances.note(slice, posted_at, fabric);
-            } else if !envelope.is_of_nccl() && launch_of(&fabric.loads, id).is_none() {
-                let event = Event::Delivered { id, src, qp: QpId(qp), sequence };
-                cx.record(recorded_at, envelope.dst, event);
-            }
-            self.runner.on_arrival(fabric, now, envelope, &mut cx.out);
+        let counted = if self.deliveries.next_time() == at {
+            self.deliver(recorded_at, cx)
         } else if self.nic.completions.next_time() <= at {
-            let completion = *self.nic.completions.timed.take();
-            self.end_message(Completion { at: recorded_at, ..completion }, cx);
+            let mut completion = *self.nic.completions.timed.take();
+            completion.at = recorded_at;
+            self.end_message(completion, cx)
         } else {
-            self.runner.on_timer(fabric, now, &mut cx.out);
+            tell(&mut self.runner, cx, |runner, out| runner.on_timer(fabric, now, out))
+        };
+        match counted {
+            Counted::Yes => return,
+            Counted::No => {}
+            Counted::LetsGoOn(channel) => {
+                _ = tell(&mut self.runner, cx, |runner, out| {
+                    runner.go_on(fabric, now, channel, out)
+                });
+            }
         }
-        self.runner.swap_due(&mut cx.due);
-        while cx.posts.len() < cx.due.len() {
+        for ready in &cx.due[cx.posts.len()..] {
+            self.nic.prefetch_connection(ready);
             cx.posts.push(Post { at: self.clock, host: index, slot: Post::UNASSIGNED });
         }
         self.timer = picos(self.runner.next_timer());
     }
 
+    /// Takes the next delivery, whose record has the time `at`.
     #[inline(always)]
-    fn end_message(&mut self, completion: Completion, cx: &mut Context<'_>) {
+    fn deliver(&mut self, at: Picos, cx: &mut Context<'_>) -> Counted {
+        let (fabric, now) = (cx.net.fabric, time(self.clock));
+        let &Delivery { posted_at, src, qp, sequence, ref envelope, .. } = self.deliveries.take();
+        let id = envelope.id;
+        if let Some(slice) = id.cleared_message() {
+            self.clearances.note(slice, posted_at, fabric);
+        } else if !envelope.is_of_nccl() && launch_of(&fabric.loads, id).is_none() {
+            cx.record(at, envelope.dst, Event::Delivered { id, src, qp: QpId(qp), sequence });
+        }
+        match self.runner.count_arrival(now, envelope) {
+            Counted::No => tell(&mut self.runner, cx, |runner, out| {
+                runner.on_arrival(fabric, now, envelope, out)
+            }),
+            counted => counted,
+        }
+    }
+
+    #[inline(always)]
+    fn end_message(&mut self, completion: Completion, cx: &mut Context<'_>) -> Counted {
         let (fabric, now) = (cx.net.fabric, time(self.clock));
         let qp = &mut self.nic.qps[completion.qp as usize];
-        if let Some(id) = completion.join {
+        if let Some(id) = qp.messages[0].join {
             qp.pop_message();
-            return self.end_piece(id, completion, cx);
+            let acked_at = if completion.is_acked() { completion.at } else { NEVER };
+            let is_last = self.nic.completions.joins.end_piece(id, completion.qp, acked_at);
+            return if is_last { self.end_join(id, completion.at, cx) } else { Counted::Yes };
         }
         let &Posted { ref ready, posted_at, last_byte_at, .. } = &qp.messages[0];
         let (message, src) = (&ready.message, self.runner.host());
@@ -158,14 +185,14 @@ impl Host {
         let posting = Posting { start: time(posted_at), qp: QpId(qp.id), sequence };
         if message.id.is_clear_to_send() {
             // It has no record.
-        } else if completion.is_acked && cx.net.is_tallied(ready) {
+        } else if completion.is_acked() && cx.net.is_tallied(ready) {
             let times = [last_byte_at, completion.at];
             let slices = slices_of(ready, posting, self.clearances.first_for(message.id), times);
             if !qp.tally.extend(&slices) {
                 qp.has_backed_off &= !qp.tally.begin(slices, (completion.at, src), cx);
             }
         } else {
-            let ending = if completion.is_acked { Ending::Acked } else { Ending::Failed };
+            let ending = if completion.is_acked() { Ending::Acked } else { Ending::Failed };
             qp.has_backed_off = false;
             let event = Event::Ended { message: *message, posting: Some(posting), ending };
             cx.record(completion.at, src, event);
@@ -174,37 +201,58 @@ impl Host {
         if closes && let Some(slices) = qp.tally.open {
             cx.record(completion.at, src, Event::SlicesEnded(Box::new(slices)));
         }
-        if completion.is_acked {
-            self.runner.on_acked(fabric, now, ready, &mut cx.out);
-        } else {
-            self.runner.on_given_up(fabric, now, ready, false, &mut cx.out);
-        }
+        let counted = report_end(&mut self.runner, (now, ready), completion.is_acked(), cx);
         qp.pop_message();
         if closes {
             self.nic.close(completion.qp);
         }
+        counted
     }
 
-    #[inline]
-    fn end_piece(&mut self, id: JoinId, completion: Completion, cx: &mut Context<'_>) {
-        let acked_at = if completion.is_acked { completion.at } else { NEVER };
-        if self.nic.completions.joins.end_piece(id, completion.qp, acked_at) {
-            self.end_join(id, completion, cx);
-        }
-    }
-
+    /// Ends a joined unit, whose last piece has ended `at` that time.
     #[inline(never)]
-    fn end_join(&mut self, id: JoinId, completion: Completion, cx: &mut Context<'_>) {
-        let (fabric, now) = (cx.net.fabric, time(self.clock));
+    fn end_join(&mut self, id: JoinId, at: Picos, cx: &mut Context<'_>) -> Counted {
         let join = self.nic.completions.joins.remove(id);
-        let message = join.unit.message;
-        if join.undelivered == 0 {
-            self.nic.tally_joined(&join, self.clearances.first_for(message.id), completion.at, cx);
-            self.runner.on_acked(fabric, now, &join.unit, &mut cx.out);
+        let (message, is_acked) = (join.unit.message, join.undelivered == 0);
+        if is_acked {
+            self.nic.tally_joined(&join, self.clearances.first_for(message.id), at, cx);
         } else {
             let (posting, ending) = (Some(self.nic.posting_of(&join)), Ending::Failed);
-            cx.record(completion.at, self.runner.host(), Event::Ended { message, posting, ending });
-            self.runner.on_given_up(fabric, now, &join.unit, false, &mut cx.out);
+            cx.record(at, self.runner.host(), Event::Ended { message, posting, ending });
         }
+        report_end(&mut self.runner, (time(self.clock), &join.unit), is_acked, cx)
     }
+}
+
+/// Tells a `runner` that its own `message` ends `now`, and whether that `is_acked`.
+#[inline(always)]
+fn report_end(
+    runner: &mut WorkloadRunner,
+    (now, message): (Time, &ReadyMessage),
+    is_acked: bool,
+    cx: &mut Context<'_>,
+) -> Counted {
+    let fabric = cx.net.fabric;
+    if !is_acked {
+        return tell(runner, cx, |runner, out| {
+            runner.on_given_up(fabric, now, message, false, out)
+        });
+    }
+    match runner.count_ack(now, message) {
+        Counted::No => tell(runner, cx, |runner, out| runner.on_acked(fabric, now, message, out)),
+        counted => counted,
+    }
+}
+
+/// Makes a `call` of a `runner` that may have any effect. The messages that it makes due go straight to the context.
+#[inline(always)]
+fn tell(
+    runner: &mut WorkloadRunner,
+    cx: &mut Context<'_>,
+    call: impl FnOnce(&mut WorkloadRunner, &mut Outbox),
+) -> Counted {
+    runner.swap_due(&mut cx.due);
+    call(runner, &mut cx.out);
+    runner.swap_due(&mut cx.due);
+    Counted::No
 }

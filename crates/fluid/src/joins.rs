@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 
 use crate::clock::Picos;
 use crate::context::Delivery;
+use crate::spread::Spread;
 
 /// What a [`Delivery`] of a joined unit has in place of a QP.
 pub(crate) const ALL_QPS: u32 = u32::MAX - 1;
@@ -43,6 +44,8 @@ pub(crate) struct Piece {
     /// The index of its carrier in the spread, and that QP's slot.
     pub carrier: u32,
     pub slot: u32,
+    /// The slot of the carrier's first member, which has the tally.
+    pub first_member: u32,
     pub slices: u32,
     pub bytes: u64,
     /// When it arrives, and when its last ACK has. Each is [`NEVER`](crate::clock::NEVER) until it is known, and if the piece fails.
@@ -61,28 +64,52 @@ pub(crate) struct PieceDelivery {
 }
 
 impl Joins {
+    /// Adds a `unit`, and cuts it for the `spread` that has this `index`.
+    #[inline]
     pub fn add(
         &mut self,
-        (unit, posted_at): (ReadyMessage, Picos),
-        spread: u32,
-        pieces: SmallVec<[Piece; 2]>,
+        unit: &ReadyMessage,
+        posted_at: Picos,
+        (index, spread): (u32, &mut Spread),
     ) -> JoinId {
         let id = self.free.pop().unwrap_or_else(|| {
             self.all.push(None);
             JoinId::new(self.all.len() as u32).expect("the list is not empty")
         });
-        let (count, sequence) = (pieces.len() as u32, self.count);
+        let sequence = self.count;
         self.count += 1;
-        *self.place(id) = Some(Join {
-            unit,
+        let join = self.place(id).insert(Join {
+            unit: unit.clone(),
             posted_at,
-            spread,
+            spread: index,
             sequence,
-            pieces,
-            undelivered: count,
-            unended: count,
+            pieces: SmallVec::new(),
+            undelivered: 0,
+            unended: 0,
         });
+        spread.cut(unit, &mut join.pieces);
+        (join.undelivered, join.unended) = (join.pieces.len() as u32, join.pieces.len() as u32);
         id
+    }
+
+    #[inline]
+    pub fn find(&self, id: JoinId) -> Option<&Join> {
+        self.all[id.get() as usize - 1].as_ref()
+    }
+
+    #[inline]
+    pub fn get(&self, id: JoinId) -> &Join {
+        self.find(id).expect("a piece has its unit")
+    }
+
+    #[inline]
+    pub fn prefetch_free_list(&self) {
+        self.free.last().inspect(|it| prefetch(*it));
+    }
+
+    #[inline]
+    pub fn prefetch_free_place(&self) {
+        self.free.last().inspect(|&&id| self.prefetch(id, false));
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (JoinId, &Join)> {

@@ -37,6 +37,7 @@ mod clock;
 mod completions;
 mod context;
 mod corruption;
+mod directory;
 mod domain;
 mod groups;
 mod hop_set;
@@ -68,6 +69,7 @@ mod spread;
 mod stepper;
 mod sweep;
 mod tally;
+mod times;
 mod timetable;
 mod totals;
 

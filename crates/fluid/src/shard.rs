@@ -175,8 +175,8 @@ impl<'a> Shard<'a> {
                     let (_, domain, host) = team.find(later.src);
                     let joins = &self.domains[domain].hosts[host as usize].nic.completions.joins;
                     match stage {
-                        0 => prefetch(joins),
-                        1 => prefetch(&**joins),
+                        0 => {}
+                        1 => prefetch(joins),
                         _ => joins.prefetch(later.join, stage == 3),
                     }
                 });

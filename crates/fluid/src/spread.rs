@@ -71,25 +71,31 @@ impl Spread {
         Self { carriers: self.members.iter().map(alone).collect(), ..self.clone() }
     }
 
-    /// Deals the slices of a `unit` evenly to the members. If some must get more, that is other ones each time.
-    pub fn cut(&mut self, unit: &ReadyMessage) -> SmallVec<[Piece; 2]> {
+    /// Deals the slices of a `unit` evenly to the members, and adds their `pieces`. If some must get more, that is other ones each time.
+    #[inline]
+    pub fn cut(&mut self, unit: &ReadyMessage, pieces: &mut SmallVec<[Piece; 2]>) {
         let (slices, all) = (u64::from(unit.slices()), self.members.len() as u64);
-        let (offset, mut members) = (u64::from(self.units) % all, 0);
+        let mut dealt = u64::from(self.units) % all;
+        let (mut slices_before, mut bytes_before) = (0, 0);
         self.units = self.units.wrapping_add(1);
-        let pieces = (0..).zip(&self.carriers).filter_map(|(carrier, it)| {
-            let first = (members * slices + offset) / all;
-            members += it.members.len() as u64;
-            let own = first..(members * slices + offset) / all;
-            (!own.is_empty()).then(|| Piece {
-                carrier,
-                slot: it.slot,
-                slices: (own.end - own.start) as u32,
-                bytes: part_of(unit.message.bytes.0, own, slices),
-                delivered_at: NEVER,
-                acked_at: NEVER,
-            })
-        });
-        pieces.collect()
+        pieces.reserve_exact(self.carriers.len());
+        for (carrier, it) in (0..).zip(&self.carriers) {
+            dealt += it.members.len() as u64 * slices;
+            let end = dealt / all;
+            if end > slices_before {
+                let bytes = part_of(unit.message.bytes.0, 0..end, slices);
+                pieces.push(Piece {
+                    carrier,
+                    slot: it.slot,
+                    first_member: it.members[0],
+                    slices: (end - slices_before) as u32,
+                    bytes: bytes - bytes_before,
+                    delivered_at: NEVER,
+                    acked_at: NEVER,
+                });
+                (slices_before, bytes_before) = (end, bytes);
+            }
+        }
     }
 }
 

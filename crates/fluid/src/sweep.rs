@@ -78,7 +78,7 @@ impl Sweep {
         cx: &mut Context<'_>,
     ) {
         let member = |host| Member { domain: index as u32, host: host as u32, slots: 0..0 };
-        domains[index].senders(cx.step.until).for_each(|host| self.members.push(member(host)));
+        domains[index].for_each_sender(cx.step.until, |host| self.members.push(member(host)));
         if !is_last && self.members.len() < self.begun + MIN_IN_A_ROW {
             return;
         }

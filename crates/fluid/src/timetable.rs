@@ -1,6 +1,6 @@
 //! What a host expects, in order of time.
 
-use fabric_model::{prefetch, prefetch_start};
+use fabric_model::prefetch_start;
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::clock::{NEVER, Picos};
@@ -49,14 +49,8 @@ impl<T: Timed> Timetable<T> {
             self.make_room();
         }
         self.next_time = self.next_time.min(new.at());
-        self.items.push(new);
-        let items = &mut self.items[self.taken..];
-        for place in (1..items.len()).rev() {
-            if !items[place - 1].is_after(&items[place]) {
-                break;
-            }
-            items.swap(place - 1, place);
-        }
+        let later = self.iter().rev().take_while(|it| it.is_after(&new)).count();
+        self.items.insert(self.items.len() - later, new);
     }
 
     /// Moves the items to the start of the list, if that frees at least half of it.
@@ -108,10 +102,12 @@ impl<T: Timed> Timetable<T> {
         }
     }
 
-    /// Starts loading the last item and the place of the next.
+    /// Starts loading the last items and the place of the next.
     #[inline(always)]
     pub fn prefetch_end(&self) {
-        self.items.last().inspect(|it| prefetch(*it));
-        prefetch_start(&self.items[self.items.len()..]);
+        let near = |count: usize| &self.items[self.items.len().saturating_sub(count)..];
+        prefetch_start(near(0));
+        prefetch_start(near(64 / size_of::<T>()));
+        prefetch_start(near(128 / size_of::<T>()));
     }
 }

@@ -12,14 +12,47 @@ use fabric_model::workload::ReadyMessage;
 use super::{Nic, append, key_of};
 use crate::clock::{Picos, time};
 use crate::context::{Context, Post};
-use crate::joins::Join;
+use crate::joins::{Join, JoinId, Piece};
 use crate::qp::Qp;
 use crate::spread::{Spread, part_of};
 use crate::tally::slices_of;
 
 type Channels = StepBy<Range<u8>>;
 
+/// Returns the key of the first pool of a `unit`, the number of its `channels` and the last of them, as one number.
+#[inline]
+pub(super) fn key_of_unit(unit: &ReadyMessage, mut channels: Channels) -> u64 {
+    key_of(unit)
+        | (channels.len() as u64) << 48
+        | u64::from(channels.next_back().unwrap_or(0)) << 56
+}
+
 impl Nic {
+    /// Starts loading the spread of a `unit`, if it has one. Its index takes the place of a slot in the `post`.
+    #[inline]
+    pub(super) fn prefetch_spread(
+        &mut self,
+        unit: &ReadyMessage,
+        channels: Channels,
+        post: &mut Post,
+    ) {
+        if let Some(&mut index) = self.spread_indexes.get_mut(key_of_unit(unit, channels)) {
+            post.slot = index;
+            prefetch(&self.spreads[index as usize]);
+            self.completions.joins.prefetch_free_list();
+        }
+    }
+
+    #[inline]
+    pub(super) fn prefetch_carriers(&self, post: Post) {
+        let Some(spread) = self.spreads.get(post.slot as usize) else { return };
+        self.completions.joins.prefetch_free_place();
+        for carrier in &spread.carriers {
+            let qp = &self.qps[carrier.slot as usize];
+            qp.prefetch_for_posting();
+        }
+    }
+
     #[inline(never)]
     pub(super) fn post_joined(
         &mut self,
@@ -28,27 +61,26 @@ impl Nic {
         channels: Channels,
         cx: &Context<'_>,
     ) {
-        let key = (key_of(unit), channels.len() as u8, channels.clone().next_back());
-        let index = match self.spread_indexes.get(&key) {
-            Some(&index) if !self.spreads[index as usize].has_had_cnps(&self.qps) => index,
+        let key = key_of_unit(unit, channels.clone());
+        let index = match self.spread_indexes.get_mut(key).copied() {
+            Some(index) if !self.spreads[index as usize].has_had_cnps(&self.qps) => index,
             earlier => {
                 let spread = match earlier {
-                    Some(&index) => self.spreads[index as usize].without_bundles(),
+                    Some(index) => self.spreads[index as usize].without_bundles(),
                     None => self.open_spread(unit, channels, cx),
                 };
-                self.spread_indexes.insert(key, self.spreads.len() as u32);
+                *self.spread_indexes.get_or_insert_with(key, || 0) = self.spreads.len() as u32;
                 self.spreads.push(spread);
                 self.spreads.len() as u32 - 1
             }
         };
-        let pieces = self.spreads[index as usize].cut(unit);
-        pieces.iter().for_each(|it| self.qps[it.slot as usize].prefetch_for_posting());
-        let id = self.completions.joins.add((unit.clone(), post.at), index, pieces.clone());
+        let id =
+            self.completions.joins.add(unit, post.at, (index, &mut self.spreads[index as usize]));
+        let pieces = &self.completions.joins.get(id).pieces;
         pieces.iter().for_each(|it| self.qps[it.slot as usize].prefetch_place_of_message());
-        let mut ready = unit.clone();
-        for piece in &pieces {
-            ready.message.bytes = Bytes(piece.bytes);
-            self.post_to_qp(&ready, Post { slot: piece.slot, ..post }, Some(id), cx);
+        for index in 0..pieces.len() {
+            let Piece { slot, bytes, .. } = self.completions.joins.get(id).pieces[index];
+            self.post_to_qp(unit, Post { slot, ..post }, Some((id, Bytes(bytes))), cx);
         }
     }
 
@@ -61,10 +93,10 @@ impl Nic {
             let key = key_of(&of_channel);
             self.qp_for(key, &of_channel, cx);
             // A whole round leaves the pool's turn as it was.
-            for _ in 1..self.pools[&key].size {
+            for _ in 1..self.pool(key).size {
                 self.qp_for(key, &of_channel, cx);
             }
-            members.extend_from_slice(&self.pools[&key].qps);
+            members.extend_from_slice(&self.pool(key).qps);
         }
         for &slot in &members {
             let qp = &mut self.qps[slot as usize];
@@ -81,6 +113,18 @@ impl Nic {
             append(bundle, qps);
             slot
         })
+    }
+
+    /// Starts loading what the end of a piece needs, once its joined unit is loaded.
+    #[inline]
+    pub fn prefetch_for_ending(&self, id: JoinId) {
+        let Some(join) = self.completions.joins.find(id) else { return };
+        if join.pieces.spilled() {
+            prefetch(&join.pieces[..]);
+        } else {
+            prefetch(&self.spreads[join.spread as usize]);
+            join.pieces.iter().for_each(|it| prefetch(&self.qps[it.first_member as usize].tally));
+        }
     }
 
     /// Returns the posting by which records know a `join` as a whole.
@@ -101,10 +145,7 @@ impl Nic {
         let (fabric, spread) = (cx.net.fabric, &mut self.spreads[join.spread as usize]);
         let is_first = !std::mem::replace(&mut spread.is_recorded, true);
         let mut ids_per_channel = None;
-        join.pieces.iter().for_each(|piece| {
-            let first = spread.carriers[piece.carrier as usize].members[0];
-            prefetch(&self.qps[first as usize].tally);
-        });
+        join.pieces.iter().for_each(|piece| prefetch(&self.qps[piece.first_member as usize].tally));
         let posting = Posting { start: time(join.posted_at), qp: QpId(0), sequence: 0 };
         for piece in &join.pieces {
             let members = &spread.carriers[piece.carrier as usize].members;

@@ -6,9 +6,9 @@ pub(crate) mod sleep;
 use fabric_model::ecmp::QpOpener;
 use fabric_model::ids::{NodeId, Priority, QpId};
 use fabric_model::record::Posting;
+use fabric_model::units::Bytes;
 use fabric_model::workload::{ReadyMessage, launch_of};
 use fabric_model::{Fabric, prefetch};
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -18,6 +18,7 @@ use crate::clear_to_send::ClearToSends;
 use crate::clock::{NEVER, Picos, time};
 use crate::completions::Completions;
 use crate::context::{Context, Post};
+use crate::directory::Directory;
 use crate::joins::JoinId;
 use crate::lane::Lane;
 use crate::qp::Qp;
@@ -38,7 +39,7 @@ pub(crate) struct Nic {
     /// The QPs that have bytes to send or on their way, by link and class.
     lanes: SmallVec<[Lane; 2]>,
     /// The QPs of each destination, priority and channel.
-    pools: FxHashMap<u64, Pool>,
+    pools: Directory<Pool>,
     clear_to_sends: ClearToSends,
     pub host: NodeId,
     /// The [lag](crate::qp::lag) of the last message that was posted.
@@ -51,9 +52,9 @@ pub(crate) struct Nic {
     free_slots: Vec<u32>,
     pub sleepers: Sleepers,
     opener: Box<QpOpener>,
-    /// The spreads, and the index of each by the key of its first pool, its number of channels and the last of them.
+    /// The spreads, and the index of each by the key of its units.
     pub spreads: Vec<Spread>,
-    spread_indexes: FxHashMap<(u64, u8, Option<u8>), u32>,
+    spread_indexes: Directory<u32>,
 }
 
 /// What the NICs of one shard note while they send.
@@ -66,7 +67,7 @@ pub(crate) struct Visits {
 }
 
 /// QPs that carry messages in turn.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 struct Pool {
     /// Their slots, unless they are [`ASLEEP`].
     qps: SmallVec<[u32; 4]>,
@@ -91,9 +92,9 @@ impl Nic {
             wakes_at: NEVER,
             completions: Completions::default(),
 
-            pools: FxHashMap::default(),
+            pools: Directory::default(),
             spreads: Vec::new(),
-            spread_indexes: FxHashMap::default(),
+            spread_indexes: Directory::default(),
             opener: Box::new(QpOpener::new(fabric, host)),
         }
     }
@@ -150,8 +151,10 @@ impl Nic {
     pub fn prefetch_connection(&self, ready: &ReadyMessage) {
         if ready.message.id.is_clear_to_send() {
             self.clear_to_sends.prefetch(key_of(ready));
-        } else if let Some(pool) = self.pools.get(&key_of(ready)) {
-            prefetch(pool);
+        } else if let Some(channels) = ready.joined_channels() {
+            self.spread_indexes.prefetch(joined::key_of_unit(ready, channels));
+        } else {
+            self.pools.prefetch(key_of(ready));
         }
     }
 
@@ -164,9 +167,21 @@ impl Nic {
             && self.clear_to_sends.send((self.host, key), ready, post.at, &mut self.opener, cx)
         {
             post.slot = Post::SENT;
-        } else if ready.joined_channels().is_none() {
+        } else if let Some(channels) = ready.joined_channels() {
+            self.prefetch_spread(ready, channels, post);
+        } else {
             post.slot = self.qp_for(key, ready, cx);
             self.qps[post.slot as usize].prefetch_for_posting();
+        }
+    }
+
+    /// Starts loading what a message will need after it has been assigned.
+    #[inline]
+    pub fn prefetch_for_posting(&self, ready: &ReadyMessage, post: Post) {
+        if ready.joined_channels().is_some() {
+            self.prefetch_carriers(post);
+        } else if let Some(qp) = self.qps.get(post.slot as usize) {
+            qp.prefetch_place_of_message();
         }
     }
 
@@ -183,7 +198,7 @@ impl Nic {
         &mut self,
         ready: &ReadyMessage,
         post: Post,
-        join: Option<JoinId>,
+        piece: Option<(JoinId, Bytes)>,
         cx: &Context<'_>,
     ) {
         let Post { at: now, slot: id, .. } = post;
@@ -195,7 +210,7 @@ impl Nic {
             && !ready.message.id.is_clear_to_send()
             && launch_of(&cx.net.fabric.loads, ready.message.id).is_none();
         let had_more = qp.next_to_send().is_some();
-        qp.post(ready, join, now, cx);
+        qp.post(ready, piece, now, cx);
         if cx.net.fabric.needs.telemetry && (self.has_timed_messages || self.lag > 0) {
             self.share_lag(id, had_more, cx);
         }
@@ -242,7 +257,7 @@ impl Nic {
     #[inline]
     fn qp_for(&mut self, key: u64, ready: &ReadyMessage, cx: &Context<'_>) -> u32 {
         let (message, src) = (&ready.message, self.host);
-        let pool = self.pools.entry(key).or_insert_with(|| {
+        let pool = self.pools.get_or_insert_with(key, || {
             let size = cx.net.fabric.pool_size((src, message.dst), ready.channel).unwrap_or(0);
             Pool { qps: SmallVec::new(), size: size as u32, turn: 0 }
         });
@@ -252,7 +267,7 @@ impl Nic {
             Some(&slot) if slot & ASLEEP == 0 => return slot,
             Some(&entry) => {
                 let slot = self.wake_sleeper(entry);
-                self.pools.entry(key).and_modify(|pool| pool.qps[turn as usize] = slot);
+                self.pool(key).qps[turn as usize] = slot;
                 return slot;
             }
             None => {}
@@ -264,6 +279,10 @@ impl Nic {
         }
         self.open_qp(slot, ready, is_pooled.then_some(turn.into()), cx);
         slot
+    }
+
+    fn pool(&mut self, key: u64) -> &mut Pool {
+        self.pools.get_mut(key).expect("the pool has a QP")
     }
 
     #[inline(never)]

@@ -52,10 +52,16 @@ impl Sleeper {
 }
 
 impl Nic {
+    /// Returns whether [`Self::make_room`] would do anything.
+    #[inline]
+    pub fn lacks_room(&self) -> bool {
+        self.qps.len() >= self.sleeps_at as usize && self.free_slots.is_empty()
+    }
+
     /// Frees the slots of idle QPs, if the next QP would need a new one. No message may be waiting for a slot that it has been assigned.
     #[inline]
     pub fn make_room(&mut self) {
-        if self.qps.len() >= self.sleeps_at as usize && self.free_slots.is_empty() {
+        if self.lacks_room() {
             self.put_idle_qps_to_sleep();
         }
     }
@@ -64,7 +70,7 @@ impl Nic {
     fn put_idle_qps_to_sleep(&mut self) {
         let mut buffer = Vec::new();
         for qp in self.qps.iter_mut().filter(|qp| qp.can_sleep()) {
-            let pool = self.pools.get_mut(&pool_key(qp.address.dst, qp.priority, qp.channel));
+            let pool = self.pools.get_mut(pool_key(qp.address.dst, qp.priority, qp.channel));
             let Some(entry) = pool.and_then(|it| it.qps.iter_mut().find(|it| **it == qp.slot))
             else {
                 continue;

@@ -273,11 +273,12 @@ impl Qp {
         self.control.members > 1
     }
 
+    /// Adds a message that is `ready`, or only a `piece` of it with so many bytes.
     #[inline]
     pub fn post(
         &mut self,
         ready: &ReadyMessage,
-        join: Option<JoinId>,
+        piece: Option<(JoinId, Bytes)>,
         now: Picos,
         cx: &Context<'_>,
     ) {
@@ -293,7 +294,8 @@ impl Qp {
             let intake = slow.filter(|&it| it < of_link).unwrap_or(of_link);
             credit.wake(config, [round_trip, cx.net.step], intake, &self.control);
         }
-        self.end += cx.net.on_wire(ready.message.bytes);
+        let bytes = piece.map_or(ready.message.bytes, |it| it.1);
+        self.end += cx.net.on_wire(bytes);
         self.posted += 1;
         self.has_pieces = join.is_some() | (self.has_pieces & !self.messages.is_empty());
         self.has_others = join.is_none() | (self.has_others & !self.messages.is_empty());
@@ -313,9 +315,9 @@ impl Qp {
             lateness: 0,
             lag: 0,
             window_of_others: 0,
-            join,
+            join: piece.map(|it| it.0),
             last_byte_at: now,
-            ready: ready.clone(),
+            ready: ready.with_bytes(bytes),
         });
         if others == 0 || self.next.window < f64::INFINITY {
             self.renew_next();

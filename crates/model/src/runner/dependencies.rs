@@ -164,7 +164,10 @@ impl WorkloadRunner {
             }
             record_waits(ready, cx);
             match &mut self.scale_up {
-                Some(link) if link.leads_to(message.dst, cx.fabric) => {
+                Some(link)
+                    if self.neighbours.contains(&message.dst)
+                        && link.leads_to(message.dst, cx.fabric) =>
+                {
                     if link.post(ready, cx) {
                         self.scale_up_timer = link.next_timer();
                     }

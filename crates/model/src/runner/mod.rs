@@ -12,6 +12,8 @@ mod dilated;
 mod resumption;
 mod scale_up;
 
+use std::ops::RangeInclusive;
+
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -26,7 +28,7 @@ use crate::prefetch::{prefetch, prefetch_start};
 use crate::record::{Ending, Event};
 use crate::units::{Bytes, Time};
 use crate::workload::{
-    CompletionStatus, Dependency, Envelope, Outcome, ReadyMessage, SortedQueue, Workload,
+    CompletionStatus, Counted, Dependency, Envelope, Outcome, ReadyMessage, SortedQueue, Workload,
 };
 use dependencies::{announce_failure, receiver_awaits_news, trailer_of};
 pub(crate) use dilated::Shifts;
@@ -63,6 +65,8 @@ type Endings = SmallVec<[Outcome; 1]>;
 pub struct WorkloadRunner {
     host: NodeId,
     is_coarse: bool,
+    /// The least and the greatest host of its scale-up domain. Most others are told apart without a look at the topology.
+    neighbours: RangeInclusive<NodeId>,
     /// The messages that the network has yet to take.
     due: Vec<ReadyMessage>,
     endings: Endings,
@@ -86,8 +90,13 @@ impl WorkloadRunner {
     /// Creates the runner of `host` as it is at the start of a run.
     pub fn new(fabric: &Fabric, host: NodeId, workload: Workload) -> Self {
         let scale_up = ScaleUpLink::of(host, fabric).map(Box::new);
+        let domain = fabric.topology.domain_of(host);
+        let neighbours = domain.map_or(&[][..], |it| fabric.topology.hosts_of_domain(it)).iter();
+        let (least, greatest) =
+            neighbours.fold((host, host), |all, &it| (it.min(all.0), it.max(all.1)));
         Self {
             host,
+            neighbours: least..=greatest,
             workload,
             due: Vec::new(),
             endings: Endings::new(),
@@ -150,21 +159,14 @@ impl WorkloadRunner {
         }
     }
 
-    /// Starts loading what a message on this [channel](ReadyMessage::channel) will need when it arrives or ends. It reads what
-    /// step 0 of [`Self::prefetch`] has loaded. This affects only speed.
+    /// Starts loading what the timers before `until` will need, and the messages that arrive or end on some `channels`. Those have
+    /// one bit each, which is their number modulo 64. It reads what step 1 of [`Self::prefetch`] has loaded, and affects only speed.
     #[inline(always)]
-    pub fn prefetch_channel(&self, channel: u8) {
-        self.workload.prefetch_channel(channel);
-    }
-
-    /// Starts loading what the timers before `until` will need. It reads what step 1 of [`Self::prefetch`] has loaded. This
-    /// affects only speed.
-    #[inline]
-    pub fn prefetch_due(&self, until: Time) {
+    pub fn prefetch_due(&self, until: Time, channels: u64) {
         if self.scale_up_timer != Time::NEVER || self.ended_units.len() > 0 {
             self.prefetch_tables();
         }
-        self.workload.prefetch_due(until);
+        self.workload.prefetch_due(until, channels);
     }
 
     /// Does what is due at `now`, which must be [`Self::next_timer`].
@@ -216,23 +218,7 @@ impl WorkloadRunner {
     }
 
     /// Does as [`Self::on_delivered`], for the message that has this `envelope`.
-    #[inline(always)]
     pub fn on_arrival(
-        &mut self,
-        fabric: &Fabric,
-        now: Time,
-        envelope: &Envelope,
-        out: &mut Outbox,
-    ) {
-        if !envelope.subscribers.is_empty()
-            || !self.on_message_of_ring::<false>(fabric, now, envelope.outcome(), out)
-        {
-            self.on_other_arrival(fabric, now, envelope, out);
-        }
-    }
-
-    #[inline(never)]
-    fn on_other_arrival(
         &mut self,
         fabric: &Fabric,
         now: Time,
@@ -250,22 +236,7 @@ impl WorkloadRunner {
     }
 
     /// Tells the runner that the last ACK of its own `message` has arrived.
-    #[inline(always)]
     pub fn on_acked(
-        &mut self,
-        fabric: &Fabric,
-        now: Time,
-        message: &ReadyMessage,
-        out: &mut Outbox,
-    ) {
-        let outcome = message.outcome(CompletionStatus::Succeeded);
-        if !self.on_message_of_ring::<true>(fabric, now, outcome, out) {
-            self.on_other_ack(fabric, now, message, out);
-        }
-    }
-
-    #[inline(never)]
-    fn on_other_ack(
         &mut self,
         fabric: &Fabric,
         now: Time,
@@ -278,33 +249,32 @@ impl WorkloadRunner {
         });
     }
 
-    /// See [`Workload::on_message_of_ring`]. A coarse runner has no split units, and its receivers do not wait for ACKs.
+    /// Takes the place of [`Self::on_arrival`] for most messages of rings, and is quicker.
     #[inline(always)]
-    fn on_message_of_ring<const IS_OWN: bool>(
-        &mut self,
-        fabric: &Fabric,
-        now: Time,
-        outcome: Outcome,
-        out: &mut Outbox,
-    ) -> bool {
-        let earlier = self.due.len();
-        let is_of_ring = self.is_coarse
-            && self.workload.on_message_of_ring::<IS_OWN>(
-                now,
-                outcome,
-                &fabric.loads,
-                &mut self.due,
-            );
-        if is_of_ring {
-            self.act(
-                fabric,
-                now,
-                out,
-                #[inline(always)]
-                |runner, cx| runner.dispatch(earlier, cx),
-            );
+    pub fn count_arrival(&mut self, now: Time, envelope: &Envelope) -> Counted {
+        if !self.is_coarse || !envelope.subscribers.is_empty() {
+            return Counted::No;
         }
-        is_of_ring
+        self.workload.count_in_ring::<false>(now, envelope.outcome())
+    }
+
+    /// Takes the place of [`Self::on_acked`] in the same way. A coarse runner has no split units, and its receivers do not wait
+    /// for ACKs.
+    #[inline(always)]
+    pub fn count_ack(&mut self, now: Time, message: &ReadyMessage) -> Counted {
+        if !self.is_coarse {
+            return Counted::No;
+        }
+        self.workload.count_in_ring::<true>(now, message.outcome(CompletionStatus::Succeeded))
+    }
+
+    /// Must follow at once if a message [has let a `channel` go on](Counted::LetsGoOn).
+    pub fn go_on(&mut self, fabric: &Fabric, now: Time, channel: u8, out: &mut Outbox) {
+        self.act(fabric, now, out, |runner, cx| {
+            let earlier = runner.due.len();
+            runner.workload.advance_ring(now, channel, &fabric.loads, &mut runner.due);
+            runner.dispatch(earlier, cx);
+        });
     }
 
     /// Tells the runner that the network has given up on its own `message`. If only the ACKs were

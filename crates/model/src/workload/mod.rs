@@ -91,6 +91,18 @@ pub struct Workload {
     memberships: Vec<LoadMember>,
 }
 
+/// What has come of [`crate::WorkloadRunner::count_arrival`] or [`crate::WorkloadRunner::count_ack`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[must_use]
+pub enum Counted {
+    /// Nothing has changed, and the runner must be told in the general way.
+    No,
+    /// Nothing is left to do. No message has become due, and the next timer is as it was.
+    Yes,
+    /// [`crate::WorkloadRunner::go_on`] must follow, with this channel.
+    LetsGoOn(u8),
+}
+
 /// This host's part in one [`Load`].
 #[derive(Debug, Clone, Serialize, Deserialize)]
 struct LoadMember {
@@ -224,16 +236,12 @@ impl Workload {
         self.participants.current().inspect(|it| it.prefetch());
     }
 
-    /// See [`crate::WorkloadRunner::prefetch_channel`].
+    /// See [`crate::WorkloadRunner::prefetch_due`].
     #[inline(always)]
-    pub(crate) fn prefetch_channel(&self, channel: u8) {
-        self.participants.current_of_nccl().inspect(|it| it.prefetch_channel(channel));
-    }
-
-    /// Starts loading the thread groups whose timers are due before `until`.
-    #[inline]
-    pub(crate) fn prefetch_due(&self, until: Time) {
-        self.participants.current_of_nccl().inspect(|it| it.prefetch_due(until));
+    pub(crate) fn prefetch_due(&self, until: Time, channels: u64) {
+        if let Some(progress) = self.participants.current_of_nccl() {
+            progress.prefetch_due(until, channels);
+        }
     }
 
     /// Returns about how many timers the collective that had the last event has set.
@@ -431,31 +439,43 @@ impl Workload {
         );
     }
 
-    /// Does what [`Self::on_message_acked`] does if the message `IS_OWN`, and else what [`Self::on_message_completed`] does,
-    /// if it has arrived on an open connection of the ring that had the last event. Returns whether that is so.
-    ///
-    /// Most messages are such, and most of those only change a count. They need no look at the ring's plan.
+    /// Counts a message that has arrived on an open connection of the ring that had the last event. It `IS_OWN` if this host
+    /// has sent it. Most messages are such, and most of those only change a count, which needs no look at the ring's plan.
     #[inline(always)]
-    pub(crate) fn on_message_of_ring<const IS_OWN: bool>(
+    pub(crate) fn count_in_ring<const IS_OWN: bool>(
+        &mut self,
+        now: Time,
+        outcome: Outcome,
+    ) -> Counted {
+        if outcome.channel == Outcome::UNKNOWN_CHANNEL || self.schedule.is_some() || self.has_writes
+        {
+            return Counted::No;
+        }
+        match self.participants.count_in_ring::<IS_OWN>(now, outcome) {
+            None => Counted::No,
+            Some(false) => Counted::Yes,
+            Some(true) => Counted::LetsGoOn(outcome.channel),
+        }
+    }
+
+    /// Does [`Self::count_in_ring`] and what must follow, and returns whether the message is such.
+    #[inline(always)]
+    fn on_message_of_ring<const IS_OWN: bool>(
         &mut self,
         now: Time,
         outcome: Outcome,
         loads: &[Load],
         ready: &mut Vec<ReadyMessage>,
     ) -> bool {
-        if outcome.channel == Outcome::UNKNOWN_CHANNEL || self.schedule.is_some() || self.has_writes
-        {
-            return false;
+        let counted = self.count_in_ring::<IS_OWN>(now, outcome);
+        if let Counted::LetsGoOn(channel) = counted {
+            self.advance_ring(now, channel, loads, ready);
         }
-        let may_go_on = self.participants.count_in_ring::<IS_OWN>(now, outcome);
-        if may_go_on == Some(true) {
-            self.advance_ring(now, outcome.channel, loads, ready);
-        }
-        may_go_on.is_some()
+        counted != Counted::No
     }
 
     #[inline(never)]
-    fn advance_ring(
+    pub(crate) fn advance_ring(
         &mut self,
         now: Time,
         channel: u8,

@@ -110,6 +110,16 @@ impl ReadyMessage {
         Self { message, subscribers: Subscribers::new(), status, channel: 0, role: Role::Plain }
     }
 
+    /// Returns a copy that has so many `bytes`.
+    #[inline(always)]
+    pub fn with_bytes(&self, bytes: Bytes) -> Self {
+        Self {
+            message: Message { bytes, ..self.message },
+            subscribers: self.subscribers.clone(),
+            ..*self
+        }
+    }
+
     /// Returns how many messages of a packet run this one stands for. Only a runner that
     /// [uses coarse units](crate::WorkloadRunner::use_coarse_units) makes any that stand for several.
     #[inline]

@@ -420,12 +420,9 @@ impl Shared {
     /// Returns how long the rank takes from having the data of a `slice` to sending it.
     #[inline(always)]
     fn delay(&self, leg: Leg, slice: u32, event: &Event<'_>) -> Duration {
-        let delay = event.transport.schedule.delay(leg.is_in_domain);
         match &self.dilated {
-            Some(Dilated { dilation, .. }) if slice >= 2 * dilation.lead => {
-                delay.scaled(1.0 + f64::from(dilation.extra_latencies))
-            }
-            _ => delay,
+            Some(it) if slice >= 2 * it.dilation.lead => it.delays[usize::from(leg.is_in_domain)],
+            _ => event.transport.schedule.delay(leg.is_in_domain),
         }
     }
 

@@ -5,7 +5,6 @@ use serde::{Deserialize, Serialize};
 
 use super::{Event, Progress};
 use crate::ids::MessageId;
-use crate::message::MAX_CHANNELS;
 use crate::prefetch::prefetch;
 use crate::units::Time;
 use crate::workload::collective::nccl::Schedule;
@@ -20,7 +19,7 @@ pub(super) struct Numbering {
     slices: u32,
     ids_per_slice: u16,
     window: u8,
-    /// How many consecutive thread groups each channel has, or 0 if they are not in that order.
+    /// How many consecutive thread groups each channel has, which is 1 or 2, or else 0 if they are not in that order.
     groups_per_channel: u8,
 }
 
@@ -114,19 +113,23 @@ impl Progress {
         self.shared.advance(&mut self.thread_groups[usize::from(channel)], channel.into(), event);
     }
 
-    /// Starts loading the thread groups of a `channel` of the NIC.
+    /// Starts loading the thread groups of some `channels`, which have one bit each, and those whose timers are due before `until`.
     #[inline(always)]
-    pub fn prefetch_channel(&self, channel: u8) {
-        let count = usize::from(self.shared.numbering.groups_per_channel);
-        let first = usize::from(channel % MAX_CHANNELS) * count;
-        self.thread_groups.get(first..first + count).unwrap_or_default().iter().for_each(prefetch);
-    }
-
-    /// Starts loading the thread groups whose timers are due before `until`.
-    #[inline]
-    pub fn prefetch_due(&self, until: Time) {
+    pub fn prefetch_due(&self, until: Time, mut channels: u64) {
+        let shift = match self.shared.numbering.groups_per_channel {
+            0 => return,
+            groups => groups / 2,
+        };
         for &(_, number) in self.shared.timers.iter().take_while(|it| it.0 < until) {
-            prefetch(&self.thread_groups[number as usize]);
+            channels |= 1_u64.wrapping_shl(number >> shift);
+        }
+        while channels != 0 {
+            let first = (channels.trailing_zeros() as usize) << shift;
+            channels &= channels - 1;
+            self.thread_groups.get(first).inspect(|it| prefetch(*it));
+            if shift > 0 {
+                self.thread_groups.get(first + 1).inspect(|it| prefetch(*it));
+            }
         }
     }
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Event, Progress, Shared, ThreadGroup};
 use crate::ids::MessageId;
-use crate::units::{Bytes, Time};
+use crate::units::{Bytes, Duration, Time};
 use crate::workload::collective::nccl::connections::Inbound;
 use crate::workload::collective::nccl::dilation::Dilation;
 use crate::workload::collective::nccl::pattern::Steps;
@@ -25,6 +25,8 @@ pub(super) struct Dilated {
     pub dilation: Dilation,
     /// How many more signals the rank needs in order to know that all have begun.
     pub missing_signals: u32,
+    /// How long the rank takes from having the data of a large unit to sending it, across the network and inside a domain.
+    pub delays: [Duration; 2],
 }
 
 impl Shared {
@@ -32,7 +34,14 @@ impl Shared {
     pub(super) fn dilate(&mut self, dilation: Dilation, event: &mut Event<'_>) {
         let launch = event.transport.launch;
         let missing_signals = if self.rank == 0 { launch.communicator.ranks() - 1 } else { 1 };
-        self.dilated = Some(Dilated { dilation, missing_signals: missing_signals as u32 });
+        let delays = [false, true].map(|is_in_domain| {
+            event
+                .transport
+                .schedule
+                .delay(is_in_domain)
+                .scaled(1.0 + f64::from(dilation.extra_latencies))
+        });
+        self.dilated = Some(Dilated { dilation, missing_signals: missing_signals as u32, delays });
         if self.rank > 0 {
             self.signal(launch.id(0, 0), HAS_BEGUN, event);
         }
