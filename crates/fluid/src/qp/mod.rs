@@ -297,8 +297,8 @@ impl Qp {
         let bytes = piece.map_or(ready.message.bytes, |it| it.1);
         self.end += cx.net.on_wire(bytes);
         self.posted += 1;
-        self.has_pieces = join.is_some() | (self.has_pieces & !self.messages.is_empty());
-        self.has_others = join.is_none() | (self.has_others & !self.messages.is_empty());
+        self.has_pieces = piece.is_some() | (self.has_pieces & !self.messages.is_empty());
+        self.has_others = piece.is_none() | (self.has_others & !self.messages.is_empty());
         let others = (self.messages.len() - self.sending as usize).min(254) as u8;
         self.most_waiting = match self.messages.back() {
             _ if others == 0 => 1,
