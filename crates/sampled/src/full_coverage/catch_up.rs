@@ -12,13 +12,13 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::counters::Counters;
 use super::fluid_side::FluidSide;
 use super::laggards;
-use super::ledger::Progress;
+use super::ledger::{Ledger, Progress};
 use super::packets::{Packets, Simulated, ToCheck, checked};
 use super::plan::{Bounds, GRAIN, MAX_OVERLAPS_APART};
 use super::units::Unit;
 use crate::window::WindowResult;
 
-/// Packets that have lost nothing wait for no timeout, and may take so many times as long to catch up. Among the many QPs of a large
+/// Hosts that have lost nothing wait for no timeout, and may take so many times as long to catch up. Among the many QPs of a large
 /// fabric, one is often cut to a small part of its rate in the fluid model.
 const PATIENCE_WITHOUT_DROPS: u64 = 10;
 
@@ -100,6 +100,8 @@ impl CatchUp<'_> {
             // Packets that take over would send a lost one again at once.
             let kept = is_costly.then(|| self.hosts_to_keep(&lagging, &state)).flatten();
             let kept = kept.filter(|hosts| !losses.iter().any(|it| hosts.contains(&it.0)));
+            let may_await_timeout =
+                self.may_await_timeout(&lagging, may_end, &packets.ledger, &state);
             drop(state);
             if has_caught_up || kept.is_some() {
                 let totals = next.is_none().then(|| totals(&window));
@@ -116,7 +118,7 @@ impl CatchUp<'_> {
                     Earlier { lagging: &lagging, progress },
                 );
             }
-            let patience = if packets.ledger.has_drops() { 1 } else { PATIENCE_WITHOUT_DROPS };
+            let patience = if may_await_timeout { 1 } else { PATIENCE_WITHOUT_DROPS };
             let latest = self.fluid.progress.now + overlap * (MAX_OVERLAPS_APART * patience);
             let now = progress.now;
             if window.is_drained() || now >= latest.min(fabric.settings.stop_time()) {
@@ -144,6 +146,22 @@ impl CatchUp<'_> {
         };
         lagging.extend(ended.map(|it| *it.0).filter(is_open));
         lagging
+    }
+
+    /// Returns whether the packets may be behind because of a drop. Once they `have_recovered` from those before the hand-over,
+    /// only the drops of the hosts that the `lagging` units need can be the cause.
+    fn may_await_timeout(
+        &self,
+        lagging: &BTreeSet<Unit>,
+        have_recovered: bool,
+        ledger: &Ledger<'_>,
+        state: &HandOver,
+    ) -> bool {
+        let mut with_drops = ledger.hosts_with_drops().peekable();
+        let is_in_doubt = have_recovered && with_drops.peek().is_some();
+        let needed =
+            is_in_doubt.then(|| laggards::hosts_of(lagging, state, &self.experiment.fabric));
+        with_drops.any(|it| needed.iter().flatten().all(|hosts| hosts.contains(&it)))
     }
 
     /// Returns the hosts that the `lagging` units need, if those are few enough of the hosts that have work in this `state`.

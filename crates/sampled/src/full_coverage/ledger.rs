@@ -333,8 +333,9 @@ impl<'a> Ledger<'a> {
         }
     }
 
-    pub fn has_drops(&self) -> bool {
-        !self.with_drops.is_empty()
+    /// Returns the hosts at either end of a connection that has lost a packet, in any order.
+    pub fn hosts_with_drops(&self) -> impl Iterator<Item = NodeId> {
+        self.with_drops.iter().flat_map(|&(src, dst)| [src, dst])
     }
 
     /// Returns how far the oldest message has arrived on each QP in this `state` that may lack a dropped packet.
