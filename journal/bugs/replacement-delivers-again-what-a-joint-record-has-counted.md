@@ -26,6 +26,9 @@ To wait for a keeper's answer before each delivery would need no such rule. It w
 
 Its first form paused the two spines one after the other, and passed without the fix. The first pause stops the clocks, and the second spine then reads all that is under way. So it now ends one spine, and pauses the other later.
 
+The four fixes to the records of several machines were also tried on 49 drawn histories of two to four machines, each with five restarts, lost disks, joint records or replacements of a machine that was cut off.
+No message had two deliveries in all the records of a history, `check` always exited with 3, and the last record had all 1,800 messages.
+
 ## Cost
 
 A joint record of a fabric that went down during its load may leave a few more messages unfinished. The file `recorded` has a key for each delivery, and its earlier form is still read.
