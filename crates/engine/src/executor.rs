@@ -4,6 +4,7 @@
 use fabric_model::units::Time;
 
 use crate::barrier_report::BarrierReport;
+use crate::checkpoint::StateSender;
 use crate::error::Error;
 use crate::horizon::Horizon;
 use crate::initial_state::{InitialState, MigratingNode, Snapshot};
@@ -20,6 +21,12 @@ pub(crate) trait Executor {
     /// Takes a snapshot of every node at the current barrier. The snapshots are in no particular
     /// order.
     fn save(&mut self) -> Result<Vec<Snapshot>, Error>;
+    /// Does as [`Self::save`], and encodes the snapshots one after the other into `out`, whose failures it ignores. An
+    /// executor that has the nodes in this process makes no copy of them.
+    fn save_to(&mut self, out: &mut StateSender) -> Result<(), Error> {
+        self.save()?.into_iter().for_each(|it| _ = postcard::to_io(&it, &mut *out));
+        Ok(())
+    }
     /// Gives up every node with its pending arrivals, in no particular order. Nothing may follow.
     fn unload(&mut self) -> Result<Vec<MigratingNode>, Error> {
         let moved = |it: Snapshot| MigratingNode {

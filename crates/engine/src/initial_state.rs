@@ -96,9 +96,16 @@ impl Snapshot {
         &self.bytes
     }
 
-    /// Takes a snapshot of `node` and its pending `arrivals`.
-    pub fn of<'a>(node: &Node, arrivals: impl Iterator<Item = &'a Arrival>) -> Self {
-        let bytes = postcard::to_stdvec(&(node, arrivals.collect::<Vec<_>>()));
+    /// Takes a snapshot of `node` and the list of its pending `arrivals`.
+    pub fn of(node: &Node, arrivals: impl Serialize) -> Self {
+        let bytes = postcard::to_stdvec(&(node, arrivals));
         Self { node: node.id(), bytes: bytes.expect("a node is plain data") }
+    }
+
+    /// Writes what the snapshot [of](Self::of) these would be encoded as, unless `out` fails.
+    pub fn encode(node: &Node, arrivals: impl Serialize, out: &mut impl std::io::Write) {
+        let state = (node, arrivals);
+        let size = postcard::experimental::serialized_size(&state).expect("a node is plain data");
+        _ = postcard::to_io(&(node.id(), size, state), out);
     }
 }

@@ -16,6 +16,7 @@ use fabric_model::{Census, Experiment, Fabric};
 
 use crate::Placement;
 use crate::recorder::{planned_operations, thins_operations};
+pub(crate) use limit::has_room_for_snapshots;
 pub use limit::{MemoryBounds, is_memory_short};
 pub use reservations::{Reservation, WindowMemory, is_any_run_in_memory};
 

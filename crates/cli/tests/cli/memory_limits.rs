@@ -108,6 +108,26 @@ fn a_run_that_outgrows_the_stated_limit_is_stopped_and_goes_on_to_the_same_resul
 }
 
 #[test]
+fn a_run_whose_packets_fill_the_stated_limit_stores_its_checkpoint_within_what_is_left() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['pfc-only']\nwatchdog.bound = '1s'\nswitch.buffer = '20GB'\n\
+         topology = { kind = 'star', hosts = 33, delay = '4ms', rate = '400Gbps' }\n\
+         reads = [{ servers = 32, clients = 1, bytes = '400MB' }]",
+    );
+    test_dir.call("run scenario.toml --threads 1 --out whole").exits(0);
+    for threads in [1, 3] {
+        let (out, args) = (format!("o{threads}"), format!("run scenario.toml --threads {threads}"));
+        let stopped = under_limit(&test_dir, "300MB", &format!("{args} --out {out}"));
+        let stopped = stopped.exits(3).complains("The runs are being stopped");
+        assert!(!stopped.stderr.contains("run out of memory"));
+        test_dir.call(&format!("{args} --out {out} --resume")).exits(0);
+        let run = test_dir.run_folder(&out, "pfc-only", 1);
+        assert!(run.summary()["resumed_from_ns"].as_u64() > Some(0));
+        assert_eq!(run.digest(), test_dir.run_folder("whole", "pfc-only", 1).digest());
+    }
+}
+
+#[test]
 fn a_command_to_which_the_system_refuses_memory_says_so_and_does_not_abort() {
     // Drawing these reads takes more than that, before any estimate is made.
     let reads = "reads = [{ servers = 8, clients = 1, bytes = '4kB', count = 10000000 }]";

@@ -1,5 +1,6 @@
 //! Decides when to take checkpoints, and takes them. The simulation pauses only while the nodes are
-//! serialised. A background thread then writes the blobs to the store.
+//! serialised. A background thread then writes the blobs to the store. If the process has no room for that copy of
+//! the nodes, they are serialised only as fast as the store takes them.
 
 use std::io;
 use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
@@ -11,11 +12,13 @@ use fabric_model::Experiment;
 use fabric_model::record::Record;
 use rayon::prelude::*;
 
-use super::{BLOB_BYTES, Checkpoint, Checkpoints, Manifest, State, to_exact_vec};
+use super::pieces::{BlobWriter, StateReceiver, end_state, state_channel};
+use super::{BLOB_BYTES, Checkpoint, Checkpoints, Manifest, State};
 use crate::barrier::BarrierState;
 use crate::error::Error;
 use crate::executor::Executor;
 use crate::initial_state::Snapshot;
+use crate::memory::has_room_for_snapshots;
 use crate::recorder::SliceTotals;
 
 /// The capacity of the writer thread's queue. The simulation waits for the store only when the
@@ -45,6 +48,7 @@ pub(crate) struct Checkpointer {
     due: Option<Instant>,
     began: Instant,
     earlier_wall_time: Duration,
+    node_count: usize,
     tasks: SyncSender<Task>,
     /// After each checkpoint, the writer sends the time at which the adaptive interval ends.
     next_due: Receiver<Instant>,
@@ -57,9 +61,17 @@ enum Task {
     /// Appends these encoded entries to the log.
     Log(Vec<Vec<u8>>),
     /// Stores and publishes a checkpoint, whose log is everything that has been appended so far.
-    Checkpoint { barrier: BarrierState, state: State, wall_time: Duration, snapshot_time: Duration },
+    Checkpoint { barrier: BarrierState, source: Source, wall_time: Duration },
     /// Tells the store that the run has stopped.
     Stop,
+}
+
+/// Where the writer thread gets a checkpoint's [`State`] from.
+enum Source {
+    /// The simulation has paused for so long to make this copy, and goes on.
+    Copy(State, Duration),
+    /// The simulation sends the encoded state, and then waits until the sender is dropped.
+    Nodes(StateReceiver, Sender<()>),
 }
 
 /// Sends entries of the log to the [`CheckpointWriter`], unless that has given up.
@@ -119,6 +131,7 @@ impl Checkpointer {
             due,
             began,
             earlier_wall_time,
+            node_count: experiment.fabric.topology.node_count(),
             tasks,
             next_due,
             recorder_state: Vec::new(),
@@ -142,7 +155,21 @@ impl Checkpointer {
         executor: &mut dyn Executor,
         barrier: BarrierState,
     ) -> Result<(), Error> {
-        self.take_with(|| executor.save(), barrier)
+        if has_room_for_snapshots() {
+            return self.take_with(|| executor.save(), barrier);
+        }
+        let ((mut state, receiver), (on_stored, stored)) = (state_channel(), channel());
+        self.send_checkpoint(barrier, Source::Nodes(receiver, on_stored));
+        // These are the fields of a `State`. Writing fails only if the writer thread has given the checkpoint up.
+        _ = postcard::to_io(&self.node_count, &mut state);
+        executor.save_to(&mut state)?;
+        let recorder = std::mem::take(&mut self.recorder_state);
+        _ = postcard::to_io(serde_bytes::Bytes::new(&recorder), &mut state);
+        end_state(state);
+        // Whatever the run does next may take the last of its memory.
+        _ = stored.recv();
+        self.set_due();
+        Ok(())
     }
 
     /// Does as [`Self::take`], with the snapshots that `save` returns.
@@ -153,10 +180,18 @@ impl Checkpointer {
     ) -> Result<(), Error> {
         let started = Instant::now();
         let state = State { nodes: save()?, recorder: std::mem::take(&mut self.recorder_state) };
-        let wall_time = self.earlier_wall_time.saturating_add(self.began.elapsed());
-        self.send(Task::Checkpoint { barrier, state, wall_time, snapshot_time: started.elapsed() });
-        self.due = self.interval.and_then(|interval| Instant::now().checked_add(interval));
+        self.send_checkpoint(barrier, Source::Copy(state, started.elapsed()));
+        self.set_due();
         Ok(())
+    }
+
+    fn send_checkpoint(&self, barrier: BarrierState, source: Source) {
+        let wall_time = self.earlier_wall_time.saturating_add(self.began.elapsed());
+        self.send(Task::Checkpoint { barrier, source, wall_time });
+    }
+
+    fn set_due(&mut self) {
+        self.due = self.interval.and_then(|interval| Instant::now().checked_add(interval));
     }
 
     /// Says that the checkpoint which has just been taken is the run's last.
@@ -195,11 +230,22 @@ impl CheckpointWriter<'_> {
                     }
                 }
                 Task::Stop => self.checkpoints.store.run_has_stopped(),
-                Task::Checkpoint { barrier, state, wall_time, snapshot_time } => {
+                Task::Checkpoint { barrier, source, wall_time } => {
                     let started = Instant::now();
                     self.store_tail()?;
                     // Later checkpoints do not depend on this one, so a failure is ignored.
-                    _ = self.store(barrier, state, wall_time);
+                    let snapshot_time = match source {
+                        Source::Copy(state, snapshot_time) => {
+                            _ = self.store(barrier, wall_time, move |blobs| {
+                                postcard::to_io(&state, blobs).map(drop).map_err(io::Error::other)
+                            });
+                            snapshot_time
+                        }
+                        Source::Nodes(state, _on_stored) => {
+                            _ = self.store(barrier, wall_time, |blobs| state.copy_to(blobs));
+                            started.elapsed()
+                        }
+                    };
                     let store = self.checkpoints.store;
                     let interval = interval(snapshot_time, started.elapsed(), store.max_loss());
                     _ = next_due.send(started + interval.max(store.min_interval()));
@@ -220,14 +266,14 @@ impl CheckpointWriter<'_> {
     fn store(
         &mut self,
         barrier: BarrierState,
-        state: State,
         wall_time: Duration,
+        write_state: impl FnOnce(&mut BlobWriter<'_>) -> io::Result<()>,
     ) -> io::Result<()> {
         let checkpoints = self.checkpoints;
-        let bytes = to_exact_vec(&state).map_err(io::Error::other)?;
-        drop(state);
-        let previous = self.last.as_ref().filter(|_| bytes.len() <= MAX_BYTES_KEPT_TWICE);
-        let nodes = checkpoints.write_in_pieces(&bytes, self.compresses)?;
+        let mut blobs = BlobWriter::new(checkpoints, self.compresses);
+        write_state(&mut blobs)?;
+        let previous = self.last.as_ref().filter(|_| blobs.bytes <= MAX_BYTES_KEPT_TWICE);
+        let nodes = blobs.finish()?;
         let manifest = Manifest { barrier, wall_time, log: self.log.clone(), nodes };
         let bytes = postcard::to_stdvec(&(checkpoints.key, &manifest)).map_err(io::Error::other)?;
         let newest = Checkpoint { hash: checkpoints.write(&bytes)?, manifest };

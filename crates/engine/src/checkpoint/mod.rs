@@ -8,6 +8,7 @@
 mod annex;
 mod checkpointer;
 mod folder;
+mod pieces;
 
 use std::cmp::Reverse;
 use std::collections::HashSet;
@@ -23,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use checkpointer::{Checkpointer, LogWriter};
 pub use folder::CheckpointFolder;
+pub(crate) use pieces::StateSender;
 
 use crate::barrier::BarrierState;
 use crate::error::Error;

@@ -21,6 +21,9 @@ const SHARE_TO_END: f64 = 0.99;
 /// Nothing kills it at a stated limit, so checkpoints may pass that by this factor.
 const FACTOR_TO_END_IF_STATED: f64 = 1.25;
 
+/// The snapshots of nodes take less memory than the nodes, so they let a process grow by at most this factor.
+const GROWTH_BY_SNAPSHOTS: f64 = 2.0;
+
 /// Under a limit that no run fits, a command must still get as far as to say so.
 const MIN_BYTES_TO_END: u64 = 150_000_000;
 
@@ -88,6 +91,12 @@ pub fn is_memory_short() -> bool {
     let left = of_machine("MemAvailable:").zip(of_machine("MemTotal:"));
     resident_bytes().is_none_or(|it| share(it, limit()) > SHARE_WHEN_SHORT)
         || left.is_some_and(|(left, all)| 1.0 - share(left, all) > SHARE_WHEN_SHORT)
+}
+
+/// Returns whether the snapshots of all the nodes in this process would fit beside them, before its runs have to stop.
+pub(crate) fn has_room_for_snapshots() -> bool {
+    let most = MemoryBounds::of_process().to_stop as f64 / GROWTH_BY_SNAPSHOTS;
+    MemoryBounds::bytes_in_use().is_none_or(|it| it as f64 <= most)
 }
 
 pub(super) fn resident_bytes() -> Option<u64> {

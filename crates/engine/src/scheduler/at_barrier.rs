@@ -1,15 +1,37 @@
 //! What a scheduler does at a barrier, while none of its nodes is running: reporting, checking
 //! invariants, taking snapshots, giving up its nodes and ending the run.
 
-use fabric_model::CheckDepth;
+use fabric_model::inboxes::InboxEntry;
 use fabric_model::units::Time;
+use fabric_model::{CheckDepth, Node};
+use serde::ser::{Serialize, SerializeSeq, Serializer};
 
+use super::arrival_heap::ArrivalHeap;
 use super::{NodeSlot, Scheduler};
 use crate::barrier::EPOCH;
 use crate::barrier_report::BarrierReport;
+use crate::checkpoint::StateSender;
 use crate::heartbeat::beat;
 use crate::initial_state::{InitialState, MigratingNode, Snapshot};
 use crate::violation::{Violation, catching_panics};
+
+/// The arrivals that are on their way to one node. They are serialised as a list of them would be.
+struct PendingArrivals<'a> {
+    inbox: &'a [InboxEntry],
+    /// The time from which those in the `inbox` count.
+    base: Time,
+    heap: &'a ArrivalHeap,
+}
+
+impl Serialize for PendingArrivals<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut list =
+            serializer.serialize_seq(Some(self.inbox.len() + self.heap.iter().count()))?;
+        self.inbox.iter().try_for_each(|it| list.serialize_element(&it.to_arrival(self.base)))?;
+        self.heap.iter().try_for_each(|it| list.serialize_element(it))?;
+        list.end()
+    }
+}
 
 impl Scheduler<'_> {
     /// Returns this partition's report for the barrier at `now`, which takes the records produced
@@ -59,14 +81,22 @@ impl Scheduler<'_> {
     /// Returns a report with a snapshot of every node. Every arrival that other partitions have
     /// sent must already have been accepted, or the snapshots would lack it.
     pub fn save(&self) -> BarrierReport {
-        let snapshot = |(index, NodeSlot { node, heap, .. }): (usize, &NodeSlot)| {
+        let snapshots =
+            self.nodes_with_arrivals().map(|(node, it)| Snapshot::of(node, it)).collect();
+        BarrierReport { snapshots, ..BarrierReport::empty() }
+    }
+
+    /// Encodes the same snapshots into `out`, without holding any of them.
+    pub fn save_to(&self, out: &mut StateSender) {
+        self.nodes_with_arrivals().for_each(|(node, it)| Snapshot::encode(node, it, out));
+    }
+
+    fn nodes_with_arrivals(&self) -> impl Iterator<Item = (&Node, PendingArrivals<'_>)> {
+        self.slots.iter().enumerate().map(|(index, NodeSlot { node, heap, .. })| {
             beat(self.heartbeat);
             let inboxes = &self.outbox.inboxes;
-            let packets = inboxes[index].entries.iter().map(|it| it.to_arrival(inboxes.base()));
-            Snapshot::of(node, Vec::from_iter(packets).iter().chain(heap.iter()))
-        };
-        let snapshots = self.slots.iter().enumerate().map(snapshot).collect();
-        BarrierReport { snapshots, ..BarrierReport::empty() }
+            (node, PendingArrivals { inbox: &inboxes[index].entries, base: inboxes.base(), heap })
+        })
     }
 
     /// Takes the scheduler apart, and returns its nodes with their pending arrivals so that they

@@ -16,6 +16,7 @@ mod turns;
 
 use std::iter::Cycle;
 use std::slice::Iter;
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use cpu_time::ThreadTime;
@@ -24,6 +25,7 @@ use fabric_model::Fabric;
 use fabric_model::units::Time;
 
 use crate::barrier_report::BarrierReport;
+use crate::checkpoint::StateSender;
 use crate::error::Error;
 use crate::executor::{Executor, count_with_noun};
 use crate::horizon::Horizon;
@@ -225,6 +227,14 @@ impl Executor for ThreadExecutor<'_> {
 
     fn save(&mut self) -> Result<Vec<Snapshot>, Error> {
         Ok(self.gather(|scheduler| scheduler.save()).snapshots)
+    }
+
+    fn save_to(&mut self, out: &mut StateSender) -> Result<(), Error> {
+        let out = Mutex::new(out);
+        self.partitions.map(&mut self.pool, |scheduler| {
+            scheduler.save_to(&mut out.lock().expect("a node is plain data"));
+        });
+        Ok(())
     }
 
     fn unload(&mut self) -> Result<Vec<MigratingNode>, Error> {
