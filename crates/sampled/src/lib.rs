@@ -15,6 +15,7 @@
 //!    Lossy drops in a window, and a few reads that are still unsure, are checked from the start of the run, if that is cheap.
 //! 6. The `gaps` say what packets can do that neither the pass nor the windows rule out. A fluid run has them too.
 //! 7. If it is still unsure whether the run passes, an `exact` run replaces it, if that is not too much work.
+//!    If the pass shows that no windows could make it sure, this step comes straight after the first.
 //!
 //! A run with `full_coverage` has long spans in place of windows, and takes all its tables from them.
 //!

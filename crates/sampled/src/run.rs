@@ -202,6 +202,7 @@ impl Simulation<'_> {
                     run.summary = summary.clone();
                     let windows =
                         self.sample(run.clone(), (notes, evidence), &solos, sampler, share);
+                    let Some(windows) = windows.transpose() else { return Ok(None) };
                     summary = with_windows(summary, initial, windows)?;
                     run.summary = summary.clone();
                     if self.needs_exact_run(&run, notes.budget)? {
@@ -216,10 +217,43 @@ impl Simulation<'_> {
         })
     }
 
-    /// Chooses and runs the other windows of a `run` whose fluid pass has ended, and combines all.
+    /// Chooses and runs the other windows of a `run` whose fluid pass has ended, and combines all. Returns `None` if the run
+    /// goes on with packets without them.
     fn sample(
         &self,
         mut run: Run,
+        (notes, evidence): (&Notes, Evidence<'_>),
+        solos: &[(Window, f64)],
+        sampler: &mut Sampler<'_, '_>,
+        share: &ShareDone,
+    ) -> Result<Option<(Combined, Estimation)>, Error> {
+        let Self { experiment, requirements, .. } = *self;
+        run.summary.engine = Some(fabric_records::Engine::Fluid);
+        // The early windows answer the gaps, so the intervals by which the others are chosen leave the gaps out.
+        let found = std::mem::take(&mut run.summary.estimation.get_or_insert_default().gaps);
+        let (summary, records) = (&run.summary, &Records::read(&run)?);
+        let setup = setup_of(experiment, requirements.to_vec());
+        let (metrics, sources) = &Metrics::of(summary, records, Some(&setup))?;
+        let fluid = &FluidRun {
+            experiment,
+            survey: &notes.survey,
+            summary,
+            records,
+            metrics,
+            sources,
+            may_pause: found.iter().any(|gap| gap.effects.contains(&Effect::Pauses)),
+            can_look_back: notes.budget.can_look_back,
+        };
+        if self.skips_windows(fluid, &evidence, notes.budget) {
+            return Ok(None);
+        }
+        self.rounds(fluid, (notes, evidence), solos, sampler, share).map(Some)
+    }
+
+    /// Runs rounds of windows for a `fluid` run, until no further round would help.
+    fn rounds(
+        &self,
+        fluid: &FluidRun<'_>,
         (notes, evidence): (&Notes, Evidence<'_>),
         solos: &[(Window, f64)],
         sampler: &mut Sampler<'_, '_>,
@@ -228,23 +262,7 @@ impl Simulation<'_> {
         let [pass, first, second] = share.stages(sampler.seconds());
         let Self { experiment, requirements, control, .. } = *self;
         let Notes { budget, survey, early, .. } = notes;
-        run.summary.engine = Some(fabric_records::Engine::Fluid);
-        // The early windows answer the gaps, so the intervals by which the others are chosen leave the gaps out.
-        let found = std::mem::take(&mut run.summary.estimation.get_or_insert_default().gaps);
-        let (summary, records) = (&run.summary, &Records::read(&run)?);
-        let setup = setup_of(experiment, requirements.to_vec());
-        let (metrics, sources) = &Metrics::of(summary, records, Some(&setup))?;
         let can_look_back = budget.can_look_back;
-        let fluid = FluidRun {
-            experiment,
-            survey,
-            summary,
-            records,
-            metrics,
-            sources,
-            may_pause: found.iter().any(|gap| gap.effects.contains(&Effect::Pauses)),
-            can_look_back,
-        };
         let usual_budget = budget.asked.min(budget.default) * survey.transmissions();
         let mut windows = early.windows.clone();
         let charged = windows.iter().filter(|it| it.purpose != candidates::OF_A_FAULT);
@@ -272,20 +290,20 @@ impl Simulation<'_> {
             let all = &Vec::from_iter(samples.iter().chain(solos.iter().copied()));
             let left_open =
                 gaps::find(&Evidence { survey: Some(survey), samples: all, ..evidence });
-            Ok::<_, Error>(((combine(&fluid, &samples, &solos)?, left_open), recheck))
+            Ok::<_, Error>(((combine(fluid, &samples, &solos)?, left_open), recheck))
         };
         let keys = Vec::from_iter(requirements.iter().map(Requirement::key));
         let all = budget.asked * survey.transmissions();
         let left = (all - spent).max(all * MIN_LATE_SHARE);
-        let mut outcome = round(choose(candidates::of(&fluid, &keys), left), Some([pass, first]))?;
+        let mut outcome = round(choose(candidates::of(fluid, &keys), left), Some([pass, first]))?;
         let unsure = unsure_keys(requirements, &outcome.0.0.sources);
         if !unsure.is_empty() {
-            let mut lists = candidates::of(&fluid, &unsure);
+            let mut lists = candidates::of(fluid, &unsure);
             lists.retain(|list| list.is_decisive);
             outcome = round(choose(lists, all * SHARE_FOR_UNSURE), Some([first, second]))?;
         }
         let unsure = unsure_keys(requirements, &outcome.0.0.sources);
-        if let Some(recheck) = recheck_of_operations(&unsure, &outcome.0.0.sources, &fluid, *budget)
+        if let Some(recheck) = recheck_of_operations(&unsure, &outcome.0.0.sources, fluid, *budget)
         {
             outcome = round(vec![recheck], None)?;
         }

@@ -47,6 +47,11 @@ static VALIDATED: LazyLock<Inputs> = LazyLock::new(|| {
 #[derive(Debug, Default)]
 pub struct Inputs(BTreeMap<String, BTreeSet<String>>);
 
+/// Returns whether estimates have been validated with all the inputs of this `experiment`.
+pub(crate) fn are_validated(experiment: &Experiment) -> bool {
+    Inputs::of(experiment).beyond(&VALIDATED).is_empty()
+}
+
 pub(super) fn find(experiment: &Experiment, gaps: &mut Gaps) {
     let beyond = Inputs::of(experiment).beyond(&VALIDATED);
     let named =

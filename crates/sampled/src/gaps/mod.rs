@@ -85,15 +85,10 @@ pub(crate) struct Evidence<'a> {
 ///
 /// A gap stays open at full coverage too, unless it is said here or in its module that spans answer it.
 pub(crate) fn find(evidence: &Evidence<'_>) -> Estimation {
-    let (Evidence { experiment, usage, seams, .. }, mut gaps) = (*evidence, Gaps::default());
+    let (Evidence { experiment, usage, seams, .. }, mut gaps) =
+        (*evidence, Gaps(of_pass(evidence)));
     let fabric = &experiment.fabric;
-    buffers::find(fabric, usage, seams, &mut gaps);
-    cuts::find(fabric, usage, &mut gaps);
-    // These are about what the fluid model makes of the traffic. Spans give all of it to packets, and their drift shows the difference.
     if seams.is_empty() {
-        late::find(experiment, usage, &mut gaps);
-        resolution::find(fabric, usage, &mut gaps);
-        resolution::of_units(experiment, usage, &mut gaps);
         windows::find(evidence, &mut gaps);
     }
     // A figure is given the first reason that moves it, and a fault is the likeliest cause of what windows have shown.
@@ -126,6 +121,20 @@ pub(crate) fn find(evidence: &Evidence<'_>) -> Estimation {
         gaps: gaps.0,
         waiting: evidence.waiting.clone(),
     }
+}
+
+/// Returns the gaps that the fluid pass has found in queues and in its own steps. No window answers those.
+pub(crate) fn of_pass(&Evidence { experiment, usage, seams, .. }: &Evidence<'_>) -> Vec<Gap> {
+    let (fabric, mut gaps) = (&experiment.fabric, Gaps::default());
+    buffers::find(fabric, usage, seams, &mut gaps);
+    cuts::find(fabric, usage, &mut gaps);
+    // These are about what the fluid model makes of the traffic. Spans give all of it to packets, and their drift shows the difference.
+    if seams.is_empty() {
+        late::find(experiment, usage, &mut gaps);
+        resolution::find(fabric, usage, &mut gaps);
+        resolution::of_units(experiment, usage, &mut gaps);
+    }
+    gaps.0
 }
 
 fn add_time_limit(Evidence { experiment, usage, .. }: &Evidence<'_>, gaps: &mut Gaps) {

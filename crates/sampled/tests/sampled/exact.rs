@@ -5,9 +5,11 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use fabric_engine::{CheckpointFolder, Checkpoints, Observer};
+use fabric_model::Experiment;
 use fabric_model::record::Record;
 use fabric_model::units::Time;
 use fabric_records::Engine;
+use fabric_sampled::{Error, Sample, WindowExecutor, WindowTask};
 
 use crate::runs::{Means, Outcome, run};
 
@@ -43,6 +45,49 @@ fn packets_confirm_a_failure_that_is_only_estimated() {
     let estimate = run_with(&[fails, "max_exact_work=0"], &Means::default());
     assert!(crate::gaps::interval(&estimate, fabric_measure::Metric::LastDelivery)[0] > 1e6);
     assert_eq!(run_with(&[fails], &Means::default()).summary.basis(), Engine::Packet);
+}
+
+/// Counts the windows that a run asks for.
+#[derive(Default)]
+struct WindowCounter(AtomicUsize);
+
+impl WindowExecutor for WindowCounter {
+    fn run(
+        &self,
+        task: &WindowTask,
+        experiment: &Experiment,
+        should_stop: &AtomicBool,
+    ) -> Result<Sample, Error> {
+        self.0.fetch_add(1, Relaxed);
+        task.run(experiment, 1, should_stop)
+    }
+}
+
+/// Returns how many windows a run has, and what its figures rest on.
+fn windows_and_basis(sets: &[&str]) -> (usize, Engine) {
+    let counter = WindowCounter::default();
+    let outcome = run_with(sets, &Means { executor: Some(&counter), ..Means::default() });
+    (counter.0.into_inner(), outcome.summary.basis())
+}
+
+#[test]
+fn a_run_that_no_window_could_make_sure_goes_on_without_the_windows_after_its_pass() {
+    let many_reads = "reads.0.count=100";
+    for open in
+        [GAP, "requirements.bus_bandwidth=over 900GB/s", "requirements.paused_share=under 99%"]
+    {
+        let (of_estimate, _) = windows_and_basis(&[many_reads, open, "max_exact_work=0"]);
+        let (windows, basis) = windows_and_basis(&[many_reads, open]);
+        assert!(windows < of_estimate && basis == Engine::Packet, "{open}: {windows} windows");
+    }
+}
+
+#[test]
+fn a_run_keeps_its_windows_if_they_may_show_a_miss() {
+    let (fails, overflows) = ("requirements.bus_bandwidth=over 900GB/s", "priorities.lossless=[]");
+    let sets = [fails, overflows, "switch.buffer=1MB"];
+    let of_estimate = windows_and_basis(&[&sets[..], &["max_exact_work=0"]].concat());
+    assert_eq!(windows_and_basis(&sets), of_estimate);
 }
 
 #[test]
