@@ -62,6 +62,7 @@ def so_far(folder: StrPath) -> list[SoFar]:
     runs = []
     for path, data, text in native.so_far(Path(folder).absolute()):
         fields = json.loads(data)
+        fields.pop("work", None)
         fields["loads"] = [LoadSoFar(**it) for it in fields["loads"]]
         fields["certain_misses"] = [CertainMiss(**it) for it in fields["certain_misses"]]
         runs.append(SoFar(dir=path, text=text, **fields))

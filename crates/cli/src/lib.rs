@@ -70,7 +70,7 @@ pub use so_far::{RunSoFar, so_far};
 pub use sweep::{Sweep, SweepHandle, SweepPlan, SweepResults, SweepRun, SweepStatus};
 
 pub use fabric_measure::{Description, Metric, MetricKey, Metrics, Requirement};
-pub use fabric_records::{CertainMiss, LoadSoFar, Run, SoFar, Status, Summary};
+pub use fabric_records::{CertainMiss, LoadSoFar, Run, SoFar, Status, Summary, Work};
 pub use fabric_scenario::{Error as ScenarioError, SeedCount};
 pub use fabric_study::sweep::PointVerdict;
 pub use fabric_study::{Axis, BUILD, Progress, RunCounts, RunProgress, RunStage};

@@ -52,6 +52,8 @@ struct Demand {
     /// The same for its work that is left, and for other work that cannot begin before its end.
     left: f64,
     behind: f64,
+    /// The sum over time of the cores that it has held, and of those that it was [charged](CoreShare::charge) for.
+    core_seconds: f64,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -138,6 +140,7 @@ impl SpareCores {
             counted_until: Instant::now(),
             left: 1.0,
             behind: 0.0,
+            core_seconds: 0.0,
         };
         division.next_id += 1;
         division.shares.insert(id, demand);
@@ -212,7 +215,9 @@ impl Demand {
 
     fn count_time(&mut self) {
         let now = Instant::now();
-        self.spent += (now - self.counted_until).as_secs_f64() * speedup(self.held());
+        let seconds = (now - self.counted_until).as_secs_f64();
+        self.spent += seconds * speedup(self.held());
+        self.core_seconds += seconds * self.held() as f64;
         self.counted_until = now;
     }
 
@@ -315,6 +320,20 @@ impl CoreShare {
     /// Returns the seconds that its work still needs on one core, at its pace so far.
     pub fn seconds_left(&self) -> f64 {
         self.0.pool.division().shares[&self.0.id].left
+    }
+
+    /// Returns the cores that it has held times the time for which it has held them, with all that it was charged.
+    pub fn core_seconds(&self) -> f64 {
+        self.charge(0.0)
+    }
+
+    /// Counts the `core_seconds` that other cores have spent on its work, and returns its [own](Self::core_seconds).
+    pub fn charge(&self, core_seconds: f64) -> f64 {
+        let mut division = self.0.pool.division();
+        let demand = division.shares.get_mut(&self.0.id).expect("a share is in its pool");
+        demand.count_time();
+        demand.core_seconds += core_seconds;
+        demand.core_seconds
     }
 
     fn change(&self, change: impl FnOnce(&mut Demand)) -> MutexGuard<'_, Division> {

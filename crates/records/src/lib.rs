@@ -68,7 +68,7 @@ pub use rank_time::{
 };
 pub use run::{Found, Run};
 pub use scratch::{ScratchFolder, scratch_dir};
-pub use so_far::{CertainMiss, LoadSoFar, SoFar};
+pub use so_far::{CertainMiss, LoadSoFar, SoFar, Work};
 pub use sorter::{ExternalSorter, Sorted};
 pub use summary::{
     DropCounts, EcnOfSwitch, EcnThresholds, JobCheckpoints, Load, LoadKind, MessageCounts,

@@ -18,6 +18,9 @@ pub struct SoFar {
     pub share_done: f64,
     /// The wall time that the rest will take at its pace so far, once it has a pace.
     pub seconds_left: Option<f64>,
+    /// Its work so far and to come, once it has a pace. The time that a batch of runs has left follows from that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub work: Option<Work>,
     /// When these figures were taken, in seconds since 1970.
     pub taken_unix_seconds: u64,
     /// The simulated time that it has reached.
@@ -36,6 +39,15 @@ pub struct SoFar {
     pub failed_messages: u64,
     /// The requirements that it will miss, however it goes on.
     pub certain_misses: Vec<CertainMiss>,
+}
+
+/// The work of a run in core-seconds, which are the cores that it has times the time for which it has them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Work {
+    /// What it has taken, with its earlier attempts up to their last checkpoint.
+    pub done: f64,
+    /// What the rest will take at its pace so far.
+    pub left: f64,
 }
 
 /// How far the loads with one tag have come.

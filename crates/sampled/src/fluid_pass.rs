@@ -18,7 +18,7 @@ use crate::gaps::{Exposure, ExposureMeter, Usage};
 use crate::restart_points::RestartPoints;
 use crate::sample::{Sample, Window};
 use crate::sampler::Sampler;
-use crate::share_done::ShareDone;
+use crate::share_done::{self, ShareDone};
 use crate::span::Span;
 use crate::survey::{MAX_TAGS, Survey};
 use crate::task::WindowTask;
@@ -125,7 +125,7 @@ type Saved<'a> = (
     Vec<Sample>,
     Option<Waits>,
     Option<Exposure>,
-    Spent,
+    (Spent, share_done::Spent),
     &'a [u8],
 );
 
@@ -141,13 +141,12 @@ impl<'scope, 'a> FluidPass<'scope, 'a> {
             notes.survey.step = fluid.step();
         }
         let effort = PassEffort::of(experiment, &Census::of(experiment));
-        let (budget, cores) = (notes.as_ref().map(|it| it.budget), sampler.cores.cores());
         Ok(Self {
             experiment,
             loads,
             waits: Waits::of(experiment),
             exposure: ExposureMeter::of(experiment),
-            share: ShareDone::new(&effort, budget, cores, sampler.has_executor()),
+            share: ShareDone::new(effort.seconds(), notes.as_ref().map(|it| it.budget)),
             effort,
             fluid: Some(fluid),
             usage: None,
@@ -243,7 +242,7 @@ impl NetworkModel for FluidPass<'_, '_> {
             &self.sampler.samples,
             &self.waits,
             self.exposure.as_ref().map(|it| &it.exposure),
-            &self.effort.spent,
+            (&self.effort.spent, self.share.spent(self.sampler.seconds().spent)),
             serde_bytes::Bytes::new(&state),
         ))
         .expect("a state is plain data")
@@ -273,7 +272,7 @@ impl NetworkModel for FluidPass<'_, '_> {
         if let Some((meter, exposure)) = self.exposure.as_mut().zip(exposure) {
             meter.exposure = exposure;
         }
-        self.effort.spent = effort;
+        (self.effort.spent, self.share.earlier) = effort;
         self.sampler.restore(samples);
         if let Some((notes, (restart_points, survey, early))) = self.notes.as_mut().zip(noted) {
             notes.restart_points = restart_points;

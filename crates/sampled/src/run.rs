@@ -21,7 +21,7 @@ use crate::fluid_pass::{FluidPass, Notes};
 use crate::gaps::{self, Evidence};
 use crate::sample::{Sample, Window};
 use crate::sampler::{Means, Sampler};
-use crate::share_done::ShareDone;
+use crate::share_done::{Next, ShareDone};
 use crate::span::Span;
 use crate::survey::Survey;
 use crate::task::{WindowExecutor, WindowTask};
@@ -259,7 +259,6 @@ impl Simulation<'_> {
         sampler: &mut Sampler<'_, '_>,
         share: &ShareDone,
     ) -> Result<(Combined, Estimation), Error> {
-        let [pass, first, second] = share.stages(sampler.seconds());
         let Self { experiment, requirements, control, .. } = *self;
         let Notes { budget, survey, early, .. } = notes;
         let can_look_back = budget.can_look_back;
@@ -271,14 +270,15 @@ impl Simulation<'_> {
         let mut choose = |lists, transmissions: f64| {
             if can_look_back { chooser.choose(lists, transmissions) } else { Vec::new() }
         };
-        let mut round = |chosen: Vec<Window>, shares: Option<[f64; 2]>| {
+        let mut round = |chosen: Vec<Window>, next: Next| {
             for window in chosen {
                 sampler.add(notes.task(&window));
                 windows.push(window);
             }
-            let [from, until] = shares.unwrap_or([share.with_further(sampler.seconds()), 1.0]);
-            let on_progress = &|done: f64| (control.on_progress)(from + done * (until - from));
-            sampler.wait(&RunControl { on_progress, ..*control })?;
+            if !matches!(next, Next::SecondRound) {
+                share.allow_for_more();
+            }
+            sampler.wait(&|seconds| (control.on_progress)(share.during_round(seconds, next)))?;
             windows.sort_by_key(|window| window.span);
             let all = Vec::from_iter(windows.iter().filter_map(|it| sampler.sample_of(it)));
             let exact = Vec::from_iter(all.iter().filter(|it| it.is_exact()));
@@ -295,22 +295,25 @@ impl Simulation<'_> {
         let keys = Vec::from_iter(requirements.iter().map(Requirement::key));
         let all = budget.asked * survey.transmissions();
         let left = (all - spent).max(all * MIN_LATE_SHARE);
-        let mut outcome = round(choose(candidates::of(fluid, &keys), left), Some([pass, first]))?;
+        let mut outcome = round(choose(candidates::of(fluid, &keys), left), Next::SecondRound)?;
         let unsure = unsure_keys(requirements, &outcome.0.0.sources);
         if !unsure.is_empty() {
             let mut lists = candidates::of(fluid, &unsure);
             lists.retain(|list| list.is_decisive);
-            outcome = round(choose(lists, all * SHARE_FOR_UNSURE), Some([first, second]))?;
+            outcome = round(
+                choose(lists, all * SHARE_FOR_UNSURE),
+                self.after_second_round(fluid.summary, *budget),
+            )?;
         }
         let unsure = unsure_keys(requirements, &outcome.0.0.sources);
         if let Some(recheck) = recheck_of_operations(&unsure, &outcome.0.0.sources, fluid, *budget)
         {
-            outcome = round(vec![recheck], None)?;
+            outcome = round(vec![recheck], Next::Nothing)?;
         }
         let limits_drops =
             keys.iter().any(|it| matches!(it.metric, Metric::Overflow | Metric::Drops));
         match outcome {
-            (_, Some(recheck)) if limits_drops => Ok(round(vec![recheck], None)?.0),
+            (_, Some(recheck)) if limits_drops => Ok(round(vec![recheck], Next::Nothing)?.0),
             (combined, _) => Ok(combined),
         }
     }

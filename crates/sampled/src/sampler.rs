@@ -6,14 +6,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
-use fabric_engine::{Checkpoints, CoreShare, MemoryNeeds, Reservation, RunControl, WindowMemory};
+use fabric_engine::{Checkpoints, CoreShare, MemoryNeeds, Reservation, WindowMemory};
 use fabric_model::Experiment;
 use fabric_model::units::Time;
 
 use crate::Error;
 use crate::cost::seconds_of_window;
 use crate::sample::{Sample, Window};
-use crate::share_done::WindowSeconds;
+use crate::share_done::{Seconds, Spent};
 use crate::task::{WindowExecutor, WindowTask};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -51,6 +51,9 @@ pub(crate) struct Sampler<'scope, 'env> {
     told_behind: f64,
     /// The cost of all the windows that it has been given, with or without a sample.
     given: f64,
+    /// What the windows have taken, for which the run's own cores are charged, and until when that has been counted.
+    spent: Spent,
+    counted_until: Instant,
     waiting: Vec<WindowTask>,
     running: Vec<Running<'scope>>,
     /// Those of an earlier attempt at the run too.
@@ -90,6 +93,8 @@ impl<'scope, 'env> Sampler<'scope, 'env> {
             held_up: 0.0,
             told_behind: 0.0,
             given: 0.0,
+            spent: Spent::default(),
+            counted_until: Instant::now(),
             waiting: Vec::new(),
             running: Vec::new(),
             samples: saved.unwrap_or_default(),
@@ -152,12 +157,22 @@ impl<'scope, 'env> Sampler<'scope, 'env> {
     }
 
     fn collect(&mut self) {
+        let time = std::mem::replace(&mut self.counted_until, Instant::now()).elapsed();
+        let mut spent =
+            time.as_secs_f64() * self.shares().map(CoreShare::held).sum::<usize>() as f64;
         for ended in self.running.extract_if(.., |it| it.thread.is_finished()) {
+            // The cores of an executor are not known, so its windows are taken to keep to their plan.
+            let planned = seconds_of_window(ended.cost);
+            spent += if ended.cores.is_none() { planned } else { 0.0 };
+            self.spent.on_ended += ended.cores.as_ref().map_or(planned, CoreShare::core_seconds);
+            self.spent.planned_for_ended += planned;
             match ended.thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)) {
                 Ok(sample) => self.samples.push(sample),
                 Err(error) => _ = self.failure.get_or_insert(error),
             }
         }
+        self.spent.on_windows += spent;
+        self.cores.charge(spent);
     }
 
     fn shares(&self) -> impl Iterator<Item = &CoreShare> {
@@ -194,10 +209,11 @@ impl<'scope, 'env> Sampler<'scope, 'env> {
         self.waiting.iter().map(|it| it.cost).chain(self.running.iter().map(left)).sum()
     }
 
-    /// Returns what one core would take for the windows that it has been given.
-    pub fn seconds(&self) -> WindowSeconds {
+    /// Returns what one core would take for the windows that it has been given, and what this attempt has taken.
+    pub fn seconds(&self) -> Seconds {
         let [given, left] = [self.given, self.cost_left()].map(seconds_of_window);
-        WindowSeconds { given, left }
+        let on_pass = self.cores.core_seconds() - self.spent.on_windows;
+        Seconds { given, left, spent: Spent { on_pass, ..self.spent } }
     }
 
     /// Returns whether the windows run elsewhere than on the cores of the pass.
@@ -263,28 +279,27 @@ impl<'scope, 'env> Sampler<'scope, 'env> {
         }
     }
 
-    /// Waits until every window has a sample. `control` gets the share of them that has ended.
-    pub fn wait(&mut self, control: &RunControl<'_>) -> Result<(), Error> {
+    /// Waits until every window has a sample. It tells `on_progress` how far they are from time to time.
+    pub fn wait(&mut self, on_progress: &dyn Fn(Seconds)) -> Result<(), Error> {
         self.cores.limit_to(0);
-        let waited = self.wait_without_cores(control);
+        let waited = self.wait_without_cores(on_progress);
         self.cores.limit_to(1);
         waited
     }
 
-    fn wait_without_cores(&mut self, control: &RunControl<'_>) -> Result<(), Error> {
-        let (all, mut saved) = (self.cost_left(), 0);
-        let mut reported_at = Instant::now();
+    fn wait_without_cores(&mut self, on_progress: &dyn Fn(Seconds)) -> Result<(), Error> {
+        let (mut saved, mut reported_at) = (0, Instant::now());
         loop {
             self.poll();
             if self.samples.len() > saved || reported_at.elapsed() >= PROGRESS_INTERVAL {
-                (control.on_progress)(1.0 - self.cost_left() / all.max(1.0));
+                on_progress(self.seconds());
                 reported_at = Instant::now();
             }
             if self.samples.len() > saved {
                 self.save(false);
                 saved = self.samples.len();
             }
-            if control.should_stop.load(Ordering::Relaxed) {
+            if self.means.should_stop.load(Ordering::Relaxed) {
                 self.save(true);
                 return Err(fabric_engine::Error::StoppedInWindow.into());
             }

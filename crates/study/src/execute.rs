@@ -239,7 +239,8 @@ impl<'a> PreparedRun<'a> {
         let store = recovery.store.unwrap_or(&folder);
         let checkpoints = Checkpoints { store, key: &key, interval: recovery.interval };
         let tracker = Tracker::new(&experiment, &begun.summary, scenario.requirements());
-        let publisher = Publisher::start(dir, (&experiment, &begun.summary), &tracker, follower);
+        let publisher =
+            Publisher::start(dir, (&experiment, &begun.summary), placement, &tracker, follower);
         let on_progress = |work| (control.on_progress)(publisher.advance(work));
         let control = &RunControl { on_progress: &on_progress, ..*control };
         let simulation = Simulation {

@@ -69,6 +69,8 @@ pub struct RunProgress<'a> {
     pub dir: Option<&'a Path>,
     /// How many runs of the batch have this scheme.
     pub runs_of_scheme: usize,
+    /// Whether a cluster does the run.
+    pub(crate) is_elsewhere: bool,
 }
 
 /// A step in the life of a run. Each run reports `Started`, then `Running` any number of times, and
@@ -132,7 +134,8 @@ impl<'a> RunProgress<'a> {
         stage: RunStage,
         so_far: Option<&'a SoFar>,
     ) -> Self {
-        Self { id, scheme: &job.label, seed: job.seed, stage, so_far, dir: None, runs_of_scheme }
+        let (scheme, seed) = (&*job.label, job.seed);
+        Self { id, scheme, seed, stage, so_far, dir: None, runs_of_scheme, is_elsewhere: true }
     }
 }
 

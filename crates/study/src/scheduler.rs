@@ -188,6 +188,7 @@ impl Scheduler {
                         so_far,
                         dir: task.dir(),
                         runs_of_scheme: by_scheme[task.label()],
+                        is_elsewhere: false,
                     };
                     let progress = Progress::new(state.counts, state.partial_runs);
                     (control.on_progress)(&Progress { run: Some(run), ..progress });

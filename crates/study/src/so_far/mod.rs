@@ -12,19 +12,19 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use fabric_engine::Observer;
+use fabric_engine::{Observer, Placement};
 use fabric_measure::{Better, Requirement, show};
 use fabric_model::Experiment;
 use fabric_model::record::{Event, Record};
 use fabric_model::units::Time;
-use fabric_records::{CertainMiss, LoadSoFar, ProgressFile, SoFar, Summary};
+use fabric_records::{CertainMiss, LoadSoFar, ProgressFile, SoFar, Summary, Work};
 use fabric_verdict::requirement_title;
 use serde::{Deserialize, Serialize};
 
 use crate::certain_miss::{Mishaps, MissWatch, SavedWatch};
 use loads::LoadRows;
 pub use pace::BatchPace;
-use pace::Pace;
+use pace::{MeanCores, Pace};
 
 /// The figures are renewed this often, unless that would take more than one part in [`MIN_REST_FACTOR`] of the time.
 const INTERVAL: Duration = Duration::from_millis(500);
@@ -38,6 +38,15 @@ pub struct Tracker {
     state: Mutex<State>,
     loads: LoadRows,
     simulated_ns: AtomicU64,
+    /// It has a lock of its own, since the run must not wait for the records to be taken in.
+    effort: Mutex<Effort>,
+}
+
+/// The core-seconds that a run has taken over all its attempts, and its pace in those.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Effort {
+    core_seconds: f64,
+    pace: Pace,
 }
 
 #[derive(Clone)]
@@ -67,7 +76,19 @@ impl Tracker {
             watch: (is_exact && !requirements.is_empty())
                 .then(|| MissWatch::new(summary, experiment, requirements)),
         };
-        Self { state: initial.clone().into(), initial, loads, simulated_ns: 0.into() }
+        let (simulated_ns, effort) = Default::default();
+        Self { state: initial.clone().into(), initial, loads, simulated_ns, effort }
+    }
+
+    fn effort(&self) -> MutexGuard<'_, Effort> {
+        self.effort.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
+    }
+
+    /// Notes that this `share` is done after so many more `core_seconds`, and returns the run's work if it has a pace.
+    fn work_after(&self, core_seconds: f64, share: f64) -> Option<Work> {
+        let Effort { core_seconds: done, pace } = &mut *self.effort();
+        *done += core_seconds;
+        Some(Work { done: *done, left: pace.seconds_left(*done, share)? })
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -103,6 +124,7 @@ fn in_words(requirement: &Requirement, best_possible: f64) -> CertainMiss {
 impl Observer for Tracker {
     fn restart(&self) {
         *self.state() = self.initial.clone();
+        *self.effort() = Effort::default();
     }
 
     fn observe(&self, pieces: &[&[Record]]) {
@@ -127,16 +149,17 @@ impl Observer for Tracker {
 
     fn save(&self) -> Vec<u8> {
         let State { counts, watch } = &*self.state();
-        postcard::to_stdvec(&(counts, watch.as_ref().map(MissWatch::save)))
+        postcard::to_stdvec(&(counts, watch.as_ref().map(MissWatch::save), &*self.effort()))
             .expect("it is plain data")
     }
 
     fn restore(&self, saved: &[u8]) {
         let State { counts, watch } = &mut *self.state();
-        let saved = postcard::from_bytes::<(Counts, Option<SavedWatch>)>(saved).ok();
+        let saved = postcard::from_bytes::<(Counts, Option<SavedWatch>, Effort)>(saved).ok();
         let saved = saved.filter(|it| it.0.acked_bytes.len() == counts.acked_bytes.len());
-        let (earlier, of_watch) = saved.unwrap_or_else(|| (counts.clone(), None));
-        *counts = earlier;
+        let (earlier, of_watch, effort) =
+            saved.unwrap_or_else(|| (counts.clone(), None, Effort::default()));
+        (*counts, *self.effort()) = (earlier, effort);
         *watch = watch.take().zip(of_watch).and_then(|(watch, saved)| watch.restored(saved));
     }
 }
@@ -144,6 +167,7 @@ impl Observer for Tracker {
 /// Gives a run's figures so far to its folder and to its caller.
 pub(crate) struct Publisher<'a> {
     tracker: &'a Tracker,
+    placement: &'a Placement,
     file: Option<ProgressFile>,
     follower: &'a dyn Fn(&SoFar),
     /// The setting `until`, if the run has it.
@@ -152,9 +176,12 @@ pub(crate) struct Publisher<'a> {
     latest: RefCell<Latest>,
 }
 
+#[derive(Default)]
 struct Latest {
     so_far: SoFar,
-    pace: Pace,
+    cores: MeanCores,
+    /// The core-seconds that the run's placement had given it at its last report of progress.
+    core_seconds: Option<f64>,
     /// When the next figures are due, counted from the start.
     due: Duration,
 }
@@ -164,6 +191,7 @@ impl<'a> Publisher<'a> {
     pub fn start(
         dir: &Path,
         (experiment, summary): (&Experiment, &Summary),
+        placement: &'a Placement,
         tracker: &'a Tracker,
         follower: &'a dyn Fn(&SoFar),
     ) -> Self {
@@ -171,11 +199,12 @@ impl<'a> Publisher<'a> {
         let so_far = SoFar { scheme, seed: summary.seed, engine, ..SoFar::default() };
         let publisher = Self {
             tracker,
+            placement,
             file: ProgressFile::start(dir),
             follower,
             stop_time: Some(experiment.fabric.settings.stop_time()).filter(|&it| it < Time::NEVER),
             began: Instant::now(),
-            latest: Latest { so_far, pace: Pace::default(), due: Duration::ZERO }.into(),
+            latest: Latest { so_far, ..Latest::default() }.into(),
         };
         publisher.publish(0.0, None);
         publisher
@@ -186,17 +215,32 @@ impl<'a> Publisher<'a> {
         let simulated_ns = self.tracker.simulated_ns.load(Relaxed) as f64;
         let of_time = self.stop_time.map_or(0.0, |it| simulated_ns / it.as_nanos().max(1) as f64);
         let (share, now) = (work.max(of_time).min(1.0), self.began.elapsed());
-        let left = self.latest.borrow_mut().pace.time_left(now, share);
+        let work = self.tracker.work_after(self.new_core_seconds(now), share);
         if now >= self.latest.borrow().due {
-            self.publish(share, left);
+            self.publish(share, work);
             (self.follower)(&self.latest.borrow().so_far);
         }
         share
     }
 
-    fn publish(&self, share: f64, left: Option<Duration>) {
-        let (Latest { so_far, due, .. }, began) = (&mut *self.latest.borrow_mut(), Instant::now());
-        so_far.share_done = share;
+    /// Returns the core-seconds that the run has had since the last call. Before the first it was being built or restored.
+    fn new_core_seconds(&self, now: Duration) -> f64 {
+        let all = match self.placement {
+            Placement::Shared(share) => share.core_seconds(),
+            // Its cores do not change, so any number of them gives the same time.
+            _ => now.as_secs_f64(),
+        };
+        let Latest { cores, core_seconds, .. } = &mut *self.latest.borrow_mut();
+        let new = all - core_seconds.replace(all).unwrap_or(all);
+        cores.add(now, new);
+        new
+    }
+
+    fn publish(&self, share: f64, work: Option<Work>) {
+        let (Latest { so_far, due, cores, .. }, began) =
+            (&mut *self.latest.borrow_mut(), Instant::now());
+        (so_far.share_done, so_far.work) = (share, work);
+        let left = work.and_then(|it| cores.time_for(it.left, self.began.elapsed()));
         so_far.seconds_left = left.map(|it| it.as_secs_f64());
         so_far.taken_unix_seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         so_far.simulated_ns = self.tracker.simulated_ns.load(Relaxed);
