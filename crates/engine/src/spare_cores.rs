@@ -54,6 +54,8 @@ struct Demand {
     behind: f64,
     /// The sum over time of the cores that it has held, and of those that it was [charged](CoreShare::charge) for.
     core_seconds: f64,
+    /// How many more it has said that it needs.
+    core_seconds_left: Option<f64>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -141,6 +143,7 @@ impl SpareCores {
             left: 1.0,
             behind: 0.0,
             core_seconds: 0.0,
+            core_seconds_left: None,
         };
         division.next_id += 1;
         division.shares.insert(id, demand);
@@ -293,6 +296,7 @@ impl CoreShare {
     /// Says that work begins which would take about so many `seconds` on one core.
     pub fn expect(&self, seconds: f64) {
         self.0.counts.steps_of_progress.store(u64::MAX, Relaxed);
+        self.note(|it| it.core_seconds_left = None);
         drop(self.change(|it| (it.expected, it.left, it.progress) = (seconds, seconds, None)));
     }
 
@@ -324,16 +328,30 @@ impl CoreShare {
 
     /// Returns the cores that it has held times the time for which it has held them, with all that it was charged.
     pub fn core_seconds(&self) -> f64 {
-        self.charge(0.0)
+        self.note(|demand| {
+            demand.count_time();
+            demand.core_seconds
+        })
     }
 
-    /// Counts the `core_seconds` that other cores have spent on its work, and returns its [own](Self::core_seconds).
-    pub fn charge(&self, core_seconds: f64) -> f64 {
-        let mut division = self.0.pool.division();
-        let demand = division.shares.get_mut(&self.0.id).expect("a share is in its pool");
-        demand.count_time();
-        demand.core_seconds += core_seconds;
-        demand.core_seconds
+    /// Counts the `core_seconds` that other cores have spent on its work.
+    pub fn charge(&self, core_seconds: f64) {
+        self.note(|demand| demand.core_seconds += core_seconds);
+    }
+
+    /// Says how many more core-seconds its work needs, on any cores. That is only for those who follow it.
+    pub fn set_core_seconds_left(&self, core_seconds: f64) {
+        self.note(|demand| demand.core_seconds_left = Some(core_seconds));
+    }
+
+    /// Returns what was last said of that, since its present work [began](Self::expect).
+    pub fn core_seconds_left(&self) -> Option<f64> {
+        self.note(|demand| demand.core_seconds_left)
+    }
+
+    /// Reads or changes what has no bearing on the division of the cores.
+    fn note<T>(&self, note: impl FnOnce(&mut Demand) -> T) -> T {
+        note(self.0.pool.division().shares.get_mut(&self.0.id).expect("a share is in its pool"))
     }
 
     fn change(&self, change: impl FnOnce(&mut Demand)) -> MutexGuard<'_, Division> {

@@ -34,6 +34,9 @@ const LINK_STEPS_OF_MESSAGE: f64 = 15.0;
 /// Each packet's worth of [`ProgressCounters::work`] takes this much, which is all that a load inside domains may have.
 const EFFORT_OF_WORK: f64 = 0.1;
 
+/// The pass gains from a second core at four times this many QPs, and from more by the square root.
+const QUEUE_PAIRS_FOR_ONE_CORE: f64 = 2500.0;
+
 /// Each paused queue takes as much in each step as so many links of routes, with the QPs that wait for it.
 const LINK_STEPS_OF_PAUSE: f64 = 3.0;
 
@@ -59,6 +62,7 @@ pub(crate) struct PassEffort {
     /// What [`ProgressCounters::work`] will come to.
     work: f64,
     per_byte_of_work: f64,
+    useful_cores: f64,
     /// What one core takes for the whole pass.
     seconds: f64,
 }
@@ -123,12 +127,18 @@ impl PassEffort {
             spent: Spent::default(),
             work: census.work.max(1.0),
             per_byte_of_work,
+            useful_cores: (census.queue_pairs / QUEUE_PAIRS_FOR_ONE_CORE).sqrt().max(1.0),
         }
     }
 
     /// Returns about how many seconds one core takes for the pass.
     pub fn seconds(&self) -> f64 {
         self.seconds
+    }
+
+    /// Returns from about how many cores the pass gains.
+    pub fn useful_cores(&self) -> usize {
+        self.useful_cores as usize
     }
 
     pub fn add_records(&mut self, records: &[Record]) {

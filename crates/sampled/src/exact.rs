@@ -16,7 +16,6 @@ use crate::budget::Budget;
 use crate::combine::FluidRun;
 use crate::cost::seconds_with_packets;
 use crate::gaps::{self, Evidence};
-use crate::share_done::Next;
 use crate::window::setup_of;
 use crate::{Error, Simulation};
 
@@ -53,16 +52,12 @@ impl Simulation<'_> {
                 || !gaps::inputs::are_validated(self.experiment))
     }
 
-    /// Returns what is likely to follow a second round of windows, which seldom decides what the first has left unsure.
-    pub(crate) fn after_second_round(&self, summary: &Summary, budget: Budget) -> Next {
+    /// Returns what one core would take for the packet run that may replace an estimate, or 0 if none may.
+    pub(crate) fn seconds_of_exact_run(&self, summary: &Summary, budget: Budget) -> f64 {
         match self.may_go_on(summary, budget) {
-            true => Next::Packets(self.seconds_with_packets()),
-            false => Next::Nothing,
+            true => seconds_with_packets(self.experiment, &Census::of(self.experiment)),
+            false => 0.0,
         }
-    }
-
-    fn seconds_with_packets(&self) -> f64 {
-        seconds_with_packets(self.experiment, &Census::of(self.experiment))
     }
 
     /// Returns whether a packet run may replace the estimate that has this `summary`.
@@ -82,7 +77,7 @@ impl Simulation<'_> {
         // The estimate has left the run's share of the pool with one core.
         if let Placement::Shared(share) = placement {
             share.set_work_behind(0.0);
-            share.expect(self.seconds_with_packets());
+            share.expect(seconds_with_packets(experiment, &Census::of(experiment)));
             share.limit_to(fabric_engine::useful_threads(&experiment.fabric.topology));
         }
         self.with_exact_checkpoints(|checkpoints| {

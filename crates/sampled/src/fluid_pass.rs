@@ -12,17 +12,19 @@ use fabric_records::{LoadKind, Summary};
 
 use crate::Error;
 use crate::budget::Budget;
+use crate::cost::seconds_of_windows;
 use crate::early::EarlyWindows;
 use crate::effort::{PassEffort, Spent};
 use crate::gaps::{Exposure, ExposureMeter, Usage};
 use crate::restart_points::RestartPoints;
 use crate::sample::{Sample, Window};
 use crate::sampler::Sampler;
-use crate::share_done::{self, ShareDone};
+use crate::share_done::ShareDone;
 use crate::span::Span;
 use crate::survey::{MAX_TAGS, Survey};
 use crate::task::WindowTask;
 use crate::waits::Waits;
+use crate::work_left::{Taken, WorkLeft};
 
 /// The model is advanced by slots, which are the resolution of the survey. Each takes a barrier of all threads,
 /// so they are short only until [`SHORT_SLOTS_UNTIL`], within which a small run has ended.
@@ -115,6 +117,7 @@ pub(crate) struct FluidPass<'scope, 'a> {
     pub exposure: Option<ExposureMeter<'a>>,
     pub effort: PassEffort,
     pub share: ShareDone,
+    pub work_left: WorkLeft,
     /// It has the pass's cores.
     pub sampler: Sampler<'scope, 'a>,
 }
@@ -125,7 +128,7 @@ type Saved<'a> = (
     Vec<Sample>,
     Option<Waits>,
     Option<Exposure>,
-    (Spent, share_done::Spent),
+    (Spent, Taken),
     &'a [u8],
 );
 
@@ -141,12 +144,14 @@ impl<'scope, 'a> FluidPass<'scope, 'a> {
             notes.survey.step = fluid.step();
         }
         let effort = PassEffort::of(experiment, &Census::of(experiment));
+        let (budget, cores) = (notes.as_ref().map(|it| it.budget), sampler.cores.cores());
         Ok(Self {
             experiment,
             loads,
             waits: Waits::of(experiment),
             exposure: ExposureMeter::of(experiment),
-            share: ShareDone::new(effort.seconds(), notes.as_ref().map(|it| it.budget)),
+            share: ShareDone::new(&effort, budget, cores, sampler.has_executor()),
+            work_left: WorkLeft::new(effort.seconds(), budget.map_or(0.0, seconds_of_windows)),
             effort,
             fluid: Some(fluid),
             usage: None,
@@ -228,7 +233,11 @@ impl NetworkModel for FluidPass<'_, '_> {
     fn share_done(&self) -> f64 {
         let done = self.effort.share_done(self.progress());
         self.sampler.cores.set_progress(done);
-        self.share.during_pass(done, self.sampler.seconds())
+        let windows = self.sampler.seconds();
+        let packets = windows.left + self.share.unchosen(done, windows);
+        let left = self.work_left.seconds(done, packets, self.sampler.taken());
+        self.sampler.cores.set_core_seconds_left(left);
+        self.share.during_pass(done, windows)
     }
 
     fn save(&self) -> Vec<u8> {
@@ -242,7 +251,7 @@ impl NetworkModel for FluidPass<'_, '_> {
             &self.sampler.samples,
             &self.waits,
             self.exposure.as_ref().map(|it| &it.exposure),
-            (&self.effort.spent, self.share.spent(self.sampler.seconds().spent)),
+            (&self.effort.spent, self.work_left.taken(self.sampler.taken())),
             serde_bytes::Bytes::new(&state),
         ))
         .expect("a state is plain data")
@@ -272,7 +281,7 @@ impl NetworkModel for FluidPass<'_, '_> {
         if let Some((meter, exposure)) = self.exposure.as_mut().zip(exposure) {
             meter.exposure = exposure;
         }
-        (self.effort.spent, self.share.earlier) = effort;
+        (self.effort.spent, self.work_left.earlier) = effort;
         self.sampler.restore(samples);
         if let Some((notes, (restart_points, survey, early))) = self.notes.as_mut().zip(noted) {
             notes.restart_points = restart_points;

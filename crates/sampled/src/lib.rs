@@ -50,6 +50,7 @@ mod timeouts;
 mod triggers;
 mod waits;
 mod window;
+mod work_left;
 
 pub use cost::Cost;
 pub use error::Error;

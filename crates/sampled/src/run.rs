@@ -21,11 +21,12 @@ use crate::fluid_pass::{FluidPass, Notes};
 use crate::gaps::{self, Evidence};
 use crate::sample::{Sample, Window};
 use crate::sampler::{Means, Sampler};
-use crate::share_done::{Next, ShareDone};
+use crate::share_done::ShareDone;
 use crate::span::Span;
 use crate::survey::Survey;
 use crate::task::{WindowExecutor, WindowTask};
 use crate::window::setup_of;
+use crate::work_left::WorkLeft;
 use crate::{Error, candidates, solo};
 
 /// The windows after the pass get at least this share of the budget, however much the early ones have taken.
@@ -178,7 +179,7 @@ impl Simulation<'_> {
         };
         let initial = output.summary.clone();
         let summary = recording.record(&mut pass, &mut output)?;
-        let FluidPass { notes, sampler, usage, waits, exposure, share, .. } = &mut pass;
+        let FluidPass { notes, sampler, usage, waits, exposure, share, work_left, .. } = &mut pass;
         sampler.end_pass();
         output.writer.finish_with(summary, |run| {
             let mut summary = run.summary.clone();
@@ -200,8 +201,13 @@ impl Simulation<'_> {
                 if let Some(notes) = notes {
                     let mut run = run;
                     run.summary = summary.clone();
-                    let windows =
-                        self.sample(run.clone(), (notes, evidence), &solos, sampler, share);
+                    let windows = self.sample(
+                        run.clone(),
+                        (notes, evidence),
+                        &solos,
+                        sampler,
+                        (share, work_left),
+                    );
                     let Some(windows) = windows.transpose() else { return Ok(None) };
                     summary = with_windows(summary, initial, windows)?;
                     run.summary = summary.clone();
@@ -225,7 +231,7 @@ impl Simulation<'_> {
         (notes, evidence): (&Notes, Evidence<'_>),
         solos: &[(Window, f64)],
         sampler: &mut Sampler<'_, '_>,
-        share: &ShareDone,
+        progress: (&ShareDone, &WorkLeft),
     ) -> Result<Option<(Combined, Estimation)>, Error> {
         let Self { experiment, requirements, .. } = *self;
         run.summary.engine = Some(fabric_records::Engine::Fluid);
@@ -247,7 +253,7 @@ impl Simulation<'_> {
         if self.skips_windows(fluid, &evidence, notes.budget) {
             return Ok(None);
         }
-        self.rounds(fluid, (notes, evidence), solos, sampler, share).map(Some)
+        self.rounds(fluid, (notes, evidence), solos, sampler, progress).map(Some)
     }
 
     /// Runs rounds of windows for a `fluid` run, until no further round would help.
@@ -257,8 +263,9 @@ impl Simulation<'_> {
         (notes, evidence): (&Notes, Evidence<'_>),
         solos: &[(Window, f64)],
         sampler: &mut Sampler<'_, '_>,
-        share: &ShareDone,
+        (share, work_left): (&ShareDone, &WorkLeft),
     ) -> Result<(Combined, Estimation), Error> {
+        let [pass, first, second] = share.stages(sampler.seconds());
         let Self { experiment, requirements, control, .. } = *self;
         let Notes { budget, survey, early, .. } = notes;
         let can_look_back = budget.can_look_back;
@@ -270,15 +277,17 @@ impl Simulation<'_> {
         let mut choose = |lists, transmissions: f64| {
             if can_look_back { chooser.choose(lists, transmissions) } else { Vec::new() }
         };
-        let mut round = |chosen: Vec<Window>, next: Next| {
+        let mut round = |chosen: Vec<Window>, shares: Option<[f64; 2]>, then: f64| {
             for window in chosen {
                 sampler.add(notes.task(&window));
                 windows.push(window);
             }
-            if !matches!(next, Next::SecondRound) {
-                share.allow_for_more();
-            }
-            sampler.wait(&|seconds| (control.on_progress)(share.during_round(seconds, next)))?;
+            let [from, until] = shares.unwrap_or([share.with_further(sampler.seconds()), 1.0]);
+            sampler.wait(&|sampler, done| {
+                let left = work_left.seconds(1.0, sampler.seconds().left + then, sampler.taken());
+                sampler.cores.set_core_seconds_left(left);
+                (control.on_progress)(from + done * (until - from));
+            })?;
             windows.sort_by_key(|window| window.span);
             let all = Vec::from_iter(windows.iter().filter_map(|it| sampler.sample_of(it)));
             let exact = Vec::from_iter(all.iter().filter(|it| it.is_exact()));
@@ -295,25 +304,25 @@ impl Simulation<'_> {
         let keys = Vec::from_iter(requirements.iter().map(Requirement::key));
         let all = budget.asked * survey.transmissions();
         let left = (all - spent).max(all * MIN_LATE_SHARE);
-        let mut outcome = round(choose(candidates::of(fluid, &keys), left), Next::SecondRound)?;
+        let mut outcome =
+            round(choose(candidates::of(fluid, &keys), left), Some([pass, first]), 0.0)?;
         let unsure = unsure_keys(requirements, &outcome.0.0.sources);
         if !unsure.is_empty() {
             let mut lists = candidates::of(fluid, &unsure);
             lists.retain(|list| list.is_decisive);
-            outcome = round(
-                choose(lists, all * SHARE_FOR_UNSURE),
-                self.after_second_round(fluid.summary, *budget),
-            )?;
+            // A second round seldom decides what the first has left unsure.
+            let then = self.seconds_of_exact_run(fluid.summary, *budget);
+            outcome = round(choose(lists, all * SHARE_FOR_UNSURE), Some([first, second]), then)?;
         }
         let unsure = unsure_keys(requirements, &outcome.0.0.sources);
         if let Some(recheck) = recheck_of_operations(&unsure, &outcome.0.0.sources, fluid, *budget)
         {
-            outcome = round(vec![recheck], Next::Nothing)?;
+            outcome = round(vec![recheck], None, 0.0)?;
         }
         let limits_drops =
             keys.iter().any(|it| matches!(it.metric, Metric::Overflow | Metric::Drops));
         match outcome {
-            (_, Some(recheck)) if limits_drops => Ok(round(vec![recheck], Next::Nothing)?.0),
+            (_, Some(recheck)) if limits_drops => Ok(round(vec![recheck], None, 0.0)?.0),
             (combined, _) => Ok(combined),
         }
     }

@@ -13,8 +13,9 @@ use fabric_model::units::Time;
 use crate::Error;
 use crate::cost::seconds_of_window;
 use crate::sample::{Sample, Window};
-use crate::share_done::{Seconds, Spent};
+use crate::share_done::WindowSeconds;
 use crate::task::{WindowExecutor, WindowTask};
+use crate::work_left::Taken;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -51,9 +52,10 @@ pub(crate) struct Sampler<'scope, 'env> {
     told_behind: f64,
     /// The cost of all the windows that it has been given, with or without a sample.
     given: f64,
-    /// What the windows have taken, for which the run's own cores are charged, and until when that has been counted.
-    spent: Spent,
-    counted_until: Instant,
+    /// What the windows that have ended in this attempt have taken.
+    taken: Taken,
+    /// The core-seconds of all windows, for which the run's own cores are charged, and until when those have been counted.
+    charged: (f64, Instant),
     waiting: Vec<WindowTask>,
     running: Vec<Running<'scope>>,
     /// Those of an earlier attempt at the run too.
@@ -93,8 +95,8 @@ impl<'scope, 'env> Sampler<'scope, 'env> {
             held_up: 0.0,
             told_behind: 0.0,
             given: 0.0,
-            spent: Spent::default(),
-            counted_until: Instant::now(),
+            taken: Taken::default(),
+            charged: (0.0, Instant::now()),
             waiting: Vec::new(),
             running: Vec::new(),
             samples: saved.unwrap_or_default(),
@@ -157,22 +159,21 @@ impl<'scope, 'env> Sampler<'scope, 'env> {
     }
 
     fn collect(&mut self) {
-        let time = std::mem::replace(&mut self.counted_until, Instant::now()).elapsed();
-        let mut spent =
-            time.as_secs_f64() * self.shares().map(CoreShare::held).sum::<usize>() as f64;
+        let held = self.shares().map(CoreShare::held).sum::<usize>();
+        let mut core_seconds = self.charged.1.elapsed().as_secs_f64() * held as f64;
         for ended in self.running.extract_if(.., |it| it.thread.is_finished()) {
             // The cores of an executor are not known, so its windows are taken to keep to their plan.
             let planned = seconds_of_window(ended.cost);
-            spent += if ended.cores.is_none() { planned } else { 0.0 };
-            self.spent.on_ended += ended.cores.as_ref().map_or(planned, CoreShare::core_seconds);
-            self.spent.planned_for_ended += planned;
+            core_seconds += if ended.cores.is_none() { planned } else { 0.0 };
+            self.taken.by_windows += ended.cores.as_ref().map_or(planned, CoreShare::core_seconds);
+            self.taken.planned_for_windows += planned;
             match ended.thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)) {
                 Ok(sample) => self.samples.push(sample),
                 Err(error) => _ = self.failure.get_or_insert(error),
             }
         }
-        self.spent.on_windows += spent;
-        self.cores.charge(spent);
+        self.charged = (self.charged.0 + core_seconds, Instant::now());
+        self.cores.charge(core_seconds);
     }
 
     fn shares(&self) -> impl Iterator<Item = &CoreShare> {
@@ -209,11 +210,15 @@ impl<'scope, 'env> Sampler<'scope, 'env> {
         self.waiting.iter().map(|it| it.cost).chain(self.running.iter().map(left)).sum()
     }
 
-    /// Returns what one core would take for the windows that it has been given, and what this attempt has taken.
-    pub fn seconds(&self) -> Seconds {
+    /// Returns what one core would take for the windows that it has been given.
+    pub fn seconds(&self) -> WindowSeconds {
         let [given, left] = [self.given, self.cost_left()].map(seconds_of_window);
-        let on_pass = self.cores.core_seconds() - self.spent.on_windows;
-        Seconds { given, left, spent: Spent { on_pass, ..self.spent } }
+        WindowSeconds { given, left }
+    }
+
+    /// Returns what this attempt has taken.
+    pub fn taken(&self) -> Taken {
+        Taken { by_pass: self.cores.core_seconds() - self.charged.0, ..self.taken }
     }
 
     /// Returns whether the windows run elsewhere than on the cores of the pass.
@@ -279,20 +284,21 @@ impl<'scope, 'env> Sampler<'scope, 'env> {
         }
     }
 
-    /// Waits until every window has a sample. It tells `on_progress` how far they are from time to time.
-    pub fn wait(&mut self, on_progress: &dyn Fn(Seconds)) -> Result<(), Error> {
+    /// Waits until every window has a sample. From time to time, `on_progress` gets the share of them that is done.
+    pub fn wait(&mut self, on_progress: &dyn Fn(&Self, f64)) -> Result<(), Error> {
         self.cores.limit_to(0);
         let waited = self.wait_without_cores(on_progress);
         self.cores.limit_to(1);
         waited
     }
 
-    fn wait_without_cores(&mut self, on_progress: &dyn Fn(Seconds)) -> Result<(), Error> {
-        let (mut saved, mut reported_at) = (0, Instant::now());
+    fn wait_without_cores(&mut self, on_progress: &dyn Fn(&Self, f64)) -> Result<(), Error> {
+        let (all, mut saved) = (self.cost_left(), 0);
+        let mut reported_at = Instant::now();
         loop {
             self.poll();
             if self.samples.len() > saved || reported_at.elapsed() >= PROGRESS_INTERVAL {
-                on_progress(self.seconds());
+                on_progress(self, 1.0 - self.cost_left() / all.max(1.0));
                 reported_at = Instant::now();
             }
             if self.samples.len() > saved {

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use fabric_engine::{Observer, Placement};
+use fabric_engine::{CoreShare, Observer, Placement};
 use fabric_measure::{Better, Requirement, show};
 use fabric_model::Experiment;
 use fabric_model::record::{Event, Record};
@@ -167,7 +167,7 @@ impl Observer for Tracker {
 /// Gives a run's figures so far to its folder and to its caller.
 pub(crate) struct Publisher<'a> {
     tracker: &'a Tracker,
-    placement: &'a Placement,
+    cores: Option<&'a CoreShare>,
     file: Option<ProgressFile>,
     follower: &'a dyn Fn(&SoFar),
     /// The setting `until`, if the run has it.
@@ -199,7 +199,7 @@ impl<'a> Publisher<'a> {
         let so_far = SoFar { scheme, seed: summary.seed, engine, ..SoFar::default() };
         let publisher = Self {
             tracker,
-            placement,
+            cores: if let Placement::Shared(share) = placement { Some(share) } else { None },
             file: ProgressFile::start(dir),
             follower,
             stop_time: Some(experiment.fabric.settings.stop_time()).filter(|&it| it < Time::NEVER),
@@ -225,11 +225,8 @@ impl<'a> Publisher<'a> {
 
     /// Returns the core-seconds that the run has had since the last call. Before the first it was being built or restored.
     fn new_core_seconds(&self, now: Duration) -> f64 {
-        let all = match self.placement {
-            Placement::Shared(share) => share.core_seconds(),
-            // Its cores do not change, so any number of them gives the same time.
-            _ => now.as_secs_f64(),
-        };
+        // Without a share its cores do not change, so any number of them gives the same time.
+        let all = self.cores.map_or(now.as_secs_f64(), CoreShare::core_seconds);
         let Latest { cores, core_seconds, .. } = &mut *self.latest.borrow_mut();
         let new = all - core_seconds.replace(all).unwrap_or(all);
         cores.add(now, new);
@@ -239,6 +236,9 @@ impl<'a> Publisher<'a> {
     fn publish(&self, share: f64, work: Option<Work>) {
         let (Latest { so_far, due, cores, .. }, began) =
             (&mut *self.latest.borrow_mut(), Instant::now());
+        // The pass and the windows of an estimate each have a pace of their own.
+        let planned = self.cores.and_then(CoreShare::core_seconds_left);
+        let work = work.map(|it| Work { left: planned.unwrap_or(it.left), ..it });
         (so_far.share_done, so_far.work) = (share, work);
         let left = work.and_then(|it| cores.time_for(it.left, self.began.elapsed()));
         so_far.seconds_left = left.map(|it| it.as_secs_f64());
