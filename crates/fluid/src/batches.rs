@@ -57,10 +57,10 @@ pub(crate) struct Ingress {
     pub is_forced: bool,
 }
 
-/// Returns which of so many link `shards` has a `link`. Neighbours, whose cache lines are loaded together, share one.
+/// Returns which of so many link `shards` has a `link`. Neighbours, which mostly have one pool, share one.
 #[inline]
 pub(crate) fn shard_of(link: LinkId, shards: usize) -> usize {
-    ((u64::from((link / 4).wrapping_mul(0x9E37_79B9)) * shards as u64) >> 32) as usize
+    ((u64::from((link / 16).wrapping_mul(0x9E37_79B9)) * shards as u64) >> 32) as usize
 }
 
 impl Batches {

@@ -1,5 +1,8 @@
 //! What QPs and links tell each other. Each field's comment names the phase that writes it.
 
+use std::mem::offset_of;
+
+use fabric_model::prefetch;
 use serde::{Deserialize, Serialize};
 
 use crate::bursts::Bursts;
@@ -9,7 +12,7 @@ use crate::meter::Meter;
 use crate::observations::LateRoundTrips;
 use crate::port_load::PortLoad;
 use crate::random_queue::RandomQueue;
-use crate::shared::{Count, Flag, Flags, Real, Stamped, StepNumber};
+use crate::shared::{Count, Flag, Flags, Real, ShortCount, Stamped};
 use crate::shown_queue::ShownQueue;
 
 /// The index of a link: one port, or all the ports over which packets are sprayed.
@@ -30,7 +33,7 @@ pub(crate) struct Board {
     queues: Vec<QueueCell>,
     /// Serve: whether each link has a backlog or a pause. If not, its queues' figures mean nothing.
     pub is_congested: Flags,
-    /// Count and close: whether each link is served.
+    /// Count and serve: whether each link is served.
     pub is_listed: Flags,
     /// Count: whether the bytes of two more steps may cause a pause, for each of the `queues` about which a QP has asked.
     is_near_xoff: Flags,
@@ -73,7 +76,7 @@ pub(crate) struct LinkCell {
     /// The link of the other direction.
     pub reverse: LinkId,
     /// Serve: the low bits of the last step in which the link was served.
-    pub served_step: StepNumber,
+    pub served_step: ShortCount,
     /// Count: the queue that is too short for the link to be served.
     pub random_queue: RandomQueue,
 }
@@ -88,7 +91,7 @@ impl LinkCell {
 
 const _: () = assert!(size_of::<LinkCell>() == 64);
 
-/// The egress queue of one link and class.
+/// The egress queue of one link and class. QPs read its first cache line, and serving it needs the second too.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[repr(C, align(64))]
 pub(crate) struct QueueCell {
@@ -97,7 +100,7 @@ pub(crate) struct QueueCell {
     /// Serve: what `head` is expected to be in the next step.
     pub next_head: Count,
     /// Serve: the most bytes of one QP and this step that stay together in the queue.
-    pub max_whole_batch: Count,
+    pub max_whole_batch: ShortCount,
     /// Serve: the share of this step's arrivals that leaves at once.
     pub passing: Real,
     /// Serve: the share of the other arrivals that is dropped or trimmed.
@@ -112,8 +115,6 @@ pub(crate) struct QueueCell {
     pub drain_time: Real,
     /// Serve: how long a packet that joins the queue now is expected to wait.
     pub wait_of_next: Real,
-    /// Serve: how long the headers of a packet that is trimmed now wait for the link.
-    pub wait_of_headers: Real,
     /// Serve: whether the class is paused, and stays so in the next step.
     pub is_paused: Flag,
     /// Serve: whether the class has been paused or slowed for a time since the link became congested.
@@ -124,15 +125,9 @@ pub(crate) struct QueueCell {
     pub is_calm: Flag,
     /// Serve: what `passing` is expected to be in the next step.
     pub next_passing: Real,
+    /// Serve: what telemetry shows of the queue.
+    pub shown: ShownQueue,
 
-    /// Serve: the first step that has bytes beyond `switch.queue_limit`, or `u64::MAX`.
-    pub over_limit_step: Count,
-
-    /// Serve: how many bytes can join in this step without passing that limit.
-    pub room: Count,
-
-    /// The class's part of the link's load. The first class has the rest, and counts nothing here.
-    pub load: Meter,
     /// Close: the bytes that QPs have left waiting in this step.
     pub joined: Count,
     /// Serve and close: the bytes that QPs have moved across the link in the whole run, less those that it has counted. It may be negative.
@@ -145,13 +140,24 @@ pub(crate) struct QueueCell {
     pub forced_step: Count,
     /// Serve: the last step for which the watchdog has lifted a pause with a timed XON.
     pub released_step: Count,
-    /// Serve: what telemetry shows of the queue.
-    pub shown: ShownQueue,
-    /// Serve: what the port writes into packets under PINT.
-    pub port_load: PortLoad,
     /// Serve: the queue's counters.
     pub totals: QueueTotals,
+
+    /// Serve: how long the headers of a packet that is trimmed now wait for the link.
+    pub wait_of_headers: Real,
+    /// Serve, if there is a `switch.queue_limit`: the first step that has bytes beyond it, or `u64::MAX`.
+    pub over_limit_step: Count,
+    /// Serve, likewise: how many bytes can join in this step without passing that limit.
+    pub room: Count,
+    /// The class's part of the link's load. The first class has the rest, and counts nothing here.
+    pub load: Meter,
+    /// Serve: what the port writes into packets under PINT.
+    pub port_load: PortLoad,
 }
+
+const _: () = assert!(offset_of!(QueueCell, joined) == 64);
+const _: () = assert!(offset_of!(QueueCell, totals.paused) == 128);
+const _: () = assert!(size_of::<QueueCell>() == 320);
 
 /// Names a number of a [`QueueCell`] to which QPs add when they settle.
 #[derive(Debug, Clone, Copy)]
@@ -175,6 +181,7 @@ impl QueueCell {
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[repr(C)]
 pub(crate) struct QueueTotals {
     pub peak: Count,
     pub marked_bytes: Count,
@@ -288,6 +295,13 @@ impl Board {
         hops.iter(links.len()).filter_map(move |hop| self.congested(links[hop], class))
     }
 
+    /// Starts loading what QPs read of the queues at these `hops` of a route.
+    #[inline]
+    pub fn prefetch_queues(&self, hops: HopSet, links: &[LinkId], class: u8) {
+        let links = hops.iter(0).filter_map(|hop| links.get(hop));
+        links.for_each(|&link| prefetch(&self.queue(link, class).head));
+    }
+
     /// Returns whether pauses make [`Self::wait_along`] these `links` a guess.
     #[inline]
     pub fn has_pauses(&self, links: &[LinkId], class: u8) -> bool {
@@ -297,7 +311,13 @@ impl Board {
     /// Returns how long a small packet would wait on its way over these `links`.
     #[inline]
     pub fn wait_along(&self, links: &[LinkId], class: u8) -> u64 {
-        self.congested_along(links, class).map(|queue| queue.wait_of_next.get() as u64).sum()
+        self.wait_among(self.congested_hops(links), links, class)
+    }
+
+    /// Does as [`Self::wait_along`], if only these `hops` may be congested.
+    #[inline]
+    pub fn wait_among(&self, hops: HopSet, links: &[LinkId], class: u8) -> u64 {
+        self.congested_among(hops, links, class).map(|it| it.wait_of_next.get() as u64).sum()
     }
 
     #[inline]

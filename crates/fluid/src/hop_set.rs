@@ -50,6 +50,12 @@ impl HopSet {
         self.0 = kept | (Self::bit(hop) * u8::from(is_in));
     }
 
+    /// Returns whether it has none but the later hops.
+    #[inline]
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
     #[inline]
     pub fn union(self, other: Self) -> Self {
         Self(self.0 | other.0)

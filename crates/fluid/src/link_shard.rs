@@ -8,9 +8,10 @@ use crate::board::{Board, LinkId, Sum};
 use crate::clock::Step;
 use crate::context::Context;
 use crate::queue::BusyLink;
+use crate::shared::Count;
 
 /// The cache lines of an item of a list are asked for so many items in advance.
-const AHEAD: usize = 16;
+const AHEAD: usize = 32;
 
 /// A shard with fewer busy links than this finds them in the cache.
 const MIN_PREFETCHED_LINKS: usize = 32;
@@ -22,6 +23,14 @@ pub(crate) struct LinkShard<'a> {
     pub links: Vec<BusyLink>,
     /// The links that have become busy in this step.
     listed: Vec<LinkId>,
+    /// What serving the links has added to pools. Others read those until the step is closed.
+    pools: Vec<(&'a Count, u64)>,
+}
+
+/// Returns how many link shards a run on so many `threads` has. A few threads have two each, so that they can share those of one
+/// that has lost its core. But every thread has a list for every shard.
+pub(crate) fn count_for(threads: usize) -> usize {
+    if (2..=4).contains(&threads) { 2 * threads } else { threads }
 }
 
 /// Lets `act` handle each of the `items`, some time after it has been given to `prefetch`.
@@ -46,7 +55,7 @@ fn list(link: LinkId, listed: &mut Vec<LinkId>, board: &Board) {
 
 impl<'a> LinkShard<'a> {
     pub fn new(number: usize, cx: Context<'a>) -> Self {
-        Self { number, cx, links: Vec::new(), listed: Vec::new() }
+        Self { number, cx, links: Vec::new(), listed: Vec::new(), pools: Vec::new() }
     }
 
     /// Counts the offers of a `step`. A link becomes busy if it has more than it can send, or must pause.
@@ -64,8 +73,8 @@ impl<'a> LinkShard<'a> {
 
     #[inline(never)]
     fn count_offers(batch: &Batch, step: &Step, listed: &mut Vec<LinkId>, board: &Board) {
-        let cells = &board.links[..];
-        let prefetch = |link: LinkId| prefetch_to_write(cells, link as usize);
+        let (cells, is_listed) = (&board.links[..], board.is_listed.reader());
+        let prefetch = |link: LinkId| prefetch(&cells[link as usize]);
         let add = |Offer { link, class, span, bytes }| {
             if class > 0 {
                 board.queue(link, class).load.add(step, span, bytes);
@@ -75,7 +84,7 @@ impl<'a> LinkShard<'a> {
             // Each QP rounds its bytes, so a few too many do not count.
             let is_overloaded = cell.load.in_step(step) > cell.capacity + cell.capacity / 1024;
             // Many offers go to busy links, so a branch on the load alone would be unpredictable.
-            if is_overloaded & !board.is_listed.get(link) {
+            if is_overloaded & !is_listed(link) {
                 list(link, listed, board);
             }
         };
@@ -109,38 +118,44 @@ impl<'a> LinkShard<'a> {
         for_each(&batch.ingresses, prefetch, check);
     }
 
+    /// Serves the busy links, and lets go of those that are then no longer busy.
     pub fn serve(&mut self) {
         let is_large = self.links.len() >= MIN_PREFETCHED_LINKS;
-        for index in 0..self.links.len() {
-            for (stage, ahead) in [(0, 4), (1, 2)].into_iter().filter(|_| is_large) {
-                self.links.get(index + ahead).inspect(|it| it.prefetch(stage, &self.cx));
+        for index in (0..self.links.len()).rev() {
+            let ahead = |count| self.links.get(index.wrapping_sub(count));
+            if is_large {
+                ahead(6).inspect(|&it| prefetch(it));
+                ahead(4).inspect(|it| it.prefetch(0, &self.cx));
+                ahead(2).inspect(|it| it.prefetch(1, &self.cx));
             }
             self.links[index].serve(&mut self.cx);
+            if !self.links[index].end_step(&mut self.pools, &mut self.cx) {
+                self.links.swap_remove(index);
+            }
         }
     }
 
-    /// Counts the bytes that QPs have moved, and lets go of the links that are no longer busy.
+    /// Counts the bytes that QPs have moved, and brings the pools up to date.
     pub fn close(&mut self, batches: &[&Batches]) {
         let board = self.cx.board;
+        let has_uncharged = board.has_uncharged.reader();
         let count = |it: Change| board.queue(it.link, it.class).sum(it.sum);
-        let prefetch = |it| prefetch_to_write(std::slice::from_ref(count(it)), 0);
+        let prefetch = |it: Change| prefetch(&board.queue(it.link, it.class).joined);
         let add = |change: Change| {
             count(change).add_alone(change.amount);
             let is_uncharged = matches!(change.sum, Sum::Uncharged) & (change.amount as i64 > 0);
-            if is_uncharged & !board.has_uncharged.get(change.link) {
+            if is_uncharged & !has_uncharged(change.link) {
                 board.has_uncharged.change_to(change.link, true);
             }
         };
         for batch in batches.iter().map(|it| it.for_shard(self.number)) {
             for_each(&batch.changes, prefetch, add);
         }
-        let mut index = 0;
-        while index < self.links.len() {
-            if self.links[index].settle(&mut self.cx) {
-                index += 1;
-            } else {
-                self.links.swap_remove(index);
-            }
-        }
+        for_each(
+            &self.pools,
+            |it| prefetch_to_write(std::slice::from_ref(it.0), 0),
+            |it| it.0.add(it.1),
+        );
+        self.pools.clear();
     }
 }

@@ -173,7 +173,7 @@ impl<'a> Network<'a> {
     /// Returns whether a `link` is the intake of a slow receiver, and several classes share it.
     #[inline]
     pub fn has_one_queue_for_classes(&self, link: &Link) -> bool {
-        link.ports.is_empty() && self.classes.len() > 1
+        self.classes.len() > 1 && link.ports.is_empty()
     }
 
     /// Returns whether a message is recorded only in totals, as the slices of all collectives are.

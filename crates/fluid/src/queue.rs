@@ -7,9 +7,9 @@
 use std::collections::VecDeque;
 
 use fabric_model::ids::{NodeId, PortId};
-use fabric_model::prefetch;
 use fabric_model::record::{Event, Record, WatchdogStep};
 use fabric_model::units::{Bytes, Duration};
+use fabric_model::{prefetch, prefetch_lines};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -18,6 +18,7 @@ use crate::classes::{self, ByClass, Class};
 use crate::clock::{Picos, time};
 use crate::context::Context;
 use crate::links::Link;
+use crate::shared::Count;
 
 /// A queue is not calm if its link needs more steps than this for it.
 const MAX_CALM_STEPS: f64 = 2.0;
@@ -129,14 +130,14 @@ impl BusyLink {
     #[inline]
     pub fn prefetch(&self, stage: usize, cx: &Context<'_>) {
         if stage == 0 {
-            prefetch(cx.net.link(self.id));
+            prefetch_lines(cx.net.link(self.id), 0..2);
             prefetch(cx.board.link(self.id));
             return (0..self.queues.len())
-                .for_each(|it| prefetch(cx.board.queue(self.id, it as u8)));
+                .for_each(|it| prefetch_lines(cx.board.queue(self.id, it as u8), 0..2));
         }
         prefetch(cx.board.link(cx.board.link(self.id).reverse));
-        for batch in self.queues.iter().filter_map(|queue| queue.batches.front()) {
-            prefetch(batch);
+        for Queue { batches, .. } in &self.queues {
+            [batches.front(), batches.back()].into_iter().flatten().for_each(|it| prefetch(&it.0));
         }
     }
 
@@ -244,19 +245,26 @@ impl BusyLink {
         shares
     }
 
-    /// Brings the pool up to date, and returns whether the link must still be served.
-    pub fn settle(&mut self, cx: &mut Context<'_>) -> bool {
+    /// Says what the link's service has changed in the `pools`, and returns whether it must be served again.
+    #[inline]
+    pub fn end_step<'a>(
+        &mut self,
+        pools: &mut Vec<(&'a Count, u64)>,
+        cx: &mut Context<'a>,
+    ) -> bool {
+        let link = cx.net.link(self.id);
         let in_pool = self.queues.iter().map(|it| it.waiting + it.joining + it.headers).sum();
-        if in_pool != self.in_pool {
-            cx.board.pools[cx.net.link(self.id).pool as usize].change(self.in_pool, in_pool);
-            self.in_pool = in_pool;
-        }
         let in_headroom = self.queues.iter().map(|queue| queue.in_headroom).sum();
-        if in_headroom != self.in_headroom {
-            let pool = cx.net.link(self.id).peer_pool as usize;
-            cx.board.headrooms[pool].change(self.in_headroom, in_headroom);
-            self.in_headroom = in_headroom;
-        }
+        let mut change = |sum: &'a Count, old: &mut u64, new: u64| {
+            let more = new.wrapping_sub(std::mem::replace(old, new));
+            match pools.last_mut() {
+                _ if more == 0 => {}
+                Some(last) if std::ptr::eq(last.0, sum) => last.1 = last.1.wrapping_add(more),
+                _ => pools.push((sum, more)),
+            }
+        };
+        change(&cx.board.pools[link.pool as usize], &mut self.in_pool, in_pool);
+        change(&cx.board.headrooms[link.peer_pool as usize], &mut self.in_headroom, in_headroom);
         let is_congested = cx.board.is_congested.get(self.id);
         if !is_congested {
             cx.board.is_listed.change_to(self.id, false);
@@ -426,7 +434,7 @@ impl Queue {
         let (head_step, head_bytes) = self.batches.front().copied().unwrap_or((step.number, 1));
         let head = position(head_step, ratio(self.head_sent, head_bytes));
         cell.head.set(if sent == 0 && self.waiting > 0 { 0 } else { head });
-        cell.max_whole_batch.set(place.max_whole_batch(offered, cx));
+        cell.max_whole_batch.set(place.max_whole_batch(offered, cx).min(u32::MAX.into()) as u32);
         let is_open = self.waiting + self.joining == 0 && self.paused_since.is_none();
         cell.passing.set(if is_open { 1.0 } else { ratio(leaving, offered) });
 
@@ -519,8 +527,10 @@ impl Queue {
                 depth = depth.saturating_sub(bytes);
             }
         }
-        cell.over_limit_step.set(over_limit_step);
-        cell.room.set(if is_near_limit { room } else { u64::MAX });
+        if cx.net.fabric.settings.switch.queue_limit.is_some() {
+            cell.over_limit_step.set(over_limit_step);
+            cell.room.set(if is_near_limit { room } else { u64::MAX });
+        }
         let may_pause =
             || is_near_limit || cx.net.may_pause(place.link.pool, self.depth(), cx.board);
         cell.may_pause
@@ -531,7 +541,11 @@ impl Queue {
     fn add_headers(&mut self, trimmed: u64, Place { link, cell, .. }: Place<'_>, cx: &Context<'_>) {
         let per_step = (link.capacity * cx.net.share_of_headers).max(1.0);
         cell.wait_of_headers.set((self.headers as f64 / per_step * cx.step.length) as f32);
-        cell.totals.peak_of_headers.raise_to((self.headers as f64 / link.width) as u64);
+        let of_port = (self.headers as f64 / link.width) as u64;
+        if of_port > 0 {
+            cell.totals.peak_of_headers.raise_to(of_port);
+            cell.totals.peak.raise_to(of_port);
+        }
         self.headers += trimmed * cx.net.trimmed_packet / cx.net.packet;
     }
 
@@ -578,7 +592,7 @@ impl Queue {
         }
         let totals = &cell.totals;
         totals.marked_bytes.set(totals.marked_bytes.get() + (marking * sent as f64) as u64);
-        totals.peak.set(totals.peak.get().max(depth).max(totals.peak_of_headers.get()));
+        totals.peak.set(totals.peak.get().max(depth));
         let is_full = settings.switch.queue_limit.is_some_and(|it| depth + cx.net.packet > it.0);
         if is_full && totals.filled_at.get() == 0 {
             totals.filled_at.set(cx.step.middle());

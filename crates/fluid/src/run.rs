@@ -20,7 +20,7 @@ use crate::clock::{NEVER, Picos, picos, time};
 use crate::context::{self, Context};
 use crate::domain::{self, Domain};
 use crate::host::Host;
-use crate::link_shard::LinkShard;
+use crate::link_shard::{self, LinkShard};
 use crate::network::Network;
 use crate::observations::Observations;
 use crate::physics::Physics;
@@ -233,13 +233,14 @@ impl<'a> Fluid<'a> {
             Mutex::new(Shard::new(team, number, domains, context()))
         };
         let shards = team.sizes.iter().enumerate().map(shard).collect();
-        let mut link_shards = Vec::from_iter((0..threads).map(|it| LinkShard::new(it, context())));
+        let parts = link_shard::count_for(threads);
+        let mut link_shards = Vec::from_iter((0..parts).map(|it| LinkShard::new(it, context())));
         for link in busy_links.drain(..) {
-            link_shards[batches::shard_of(link.id, threads)].links.push(link);
+            link_shards[batches::shard_of(link.id, parts)].links.push(link);
         }
         let link_shards = link_shards.into_iter().map(Mutex::new).collect();
         if self.batches.len() != threads {
-            self.batches = (0..threads).map(|_| Mutex::new(Batches::new(threads))).collect();
+            self.batches = (0..threads).map(|_| Mutex::new(Batches::new(parts))).collect();
         }
         let (pool, batches) = (&mut self.pool, &mut self.batches[..]);
         let mut stepper =

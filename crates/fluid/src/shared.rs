@@ -35,7 +35,7 @@ macro_rules! shared {
 
 shared!(Flag, AtomicBool, bool, std::convert::identity, std::convert::identity);
 shared!(Real, AtomicU32, f32, f32::to_bits, f32::from_bits);
-shared!(StepNumber, AtomicU32, u32, std::convert::identity, std::convert::identity);
+shared!(ShortCount, AtomicU32, u32, std::convert::identity, std::convert::identity);
 shared!(Count, AtomicU64, u64, std::convert::identity, std::convert::identity);
 
 /// One flag for each link. All of them fit into a core's first cache.
@@ -113,14 +113,6 @@ impl Count {
     /// Does as [`Self::raise_to`], and returns whether this call was the one that raised it.
     pub fn is_raised_to(&self, value: u64) -> bool {
         value > self.get() && self.0.fetch_max(value, Relaxed) < value
-    }
-
-    /// Replaces one contribution to a sum by another.
-    #[inline]
-    pub fn change(&self, old: u64, new: u64) {
-        if old != new {
-            self.add(new.wrapping_sub(old));
-        }
     }
 }
 

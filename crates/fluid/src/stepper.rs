@@ -28,8 +28,8 @@ const UNPOISONED: &str = "a panic ends the run";
 pub(crate) struct Stepper<'a, 'b> {
     pub team: &'a Team,
     pub shards: Vec<Mutex<Shard<'b>>>,
-    /// There is a link shard and a set of batches for each thread.
     pub link_shards: Vec<Mutex<LinkShard<'b>>>,
+    /// There is a set for each thread.
     pub batches: &'a mut [Mutex<Batches>],
     pub pool: &'a mut Pool,
     pub board: &'a Board,
@@ -61,7 +61,7 @@ impl<'b> Stepper<'_, 'b> {
             let links = self.busy_links();
             self.link_phase(links / 2, |shard, _| shard.serve());
             self.visit(&due, work, Shard::settle);
-            self.link_phase(work / VISITS_PER_COUNT + links / 16, LinkShard::close);
+            self.link_phase(work / VISITS_PER_COUNT, LinkShard::close);
             if net.has_acks_within_steps && step.until.is_multiple_of(SLOT) {
                 due.clear();
                 due.extend(
@@ -122,7 +122,7 @@ impl<'b> Stepper<'_, 'b> {
             return shards.for_each(|shard| act(shard, &used));
         }
         let task = |it: usize| act(&mut self.link_shards[it].lock().expect(UNPOISONED), &used);
-        self.pool.run_each(threads, 0..threads, &task);
+        self.pool.run_each(threads, 0..self.link_shards.len(), &task);
     }
 }
 

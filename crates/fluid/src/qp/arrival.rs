@@ -132,7 +132,7 @@ impl Qp {
         cx.arrived_bytes += bytes;
         assert!(self.arrived <= self.sent, "a receiver has accepted more bytes than were sent");
         let ack_wait =
-            self.ack_class.map_or(0, |class| cx.board.wait_along(&self.route.acks, class));
+            self.ack_class.map_or(0, |it| self.transit.wait_of_acks(&self.route.acks, it, cx));
         self.queueing = passage.wait + ack_wait as i64 as f32;
         let round_trip = unloaded + wait + ack_wait;
         if 2 * round_trip > net.shortest_timeout {

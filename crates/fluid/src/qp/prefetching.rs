@@ -43,23 +43,15 @@ impl Qp {
             prefetch_if_any(self.messages.get(self.sending as usize));
             prefetch_if_any(self.messages.get(self.sending as usize + 1));
         }
-        self.transit.prefetch();
-        if self.meets_congestion {
-            self.prefetch_queues(cx);
-        }
+        self.transit.prefetch(&self.route.data, self.class, cx);
         self.control.prefetch_for_sending(&cx.step);
-    }
-
-    /// Starts loading the congested queues of the route.
-    #[inline]
-    fn prefetch_queues(&self, cx: &Context<'_>) {
-        cx.board.congested_along(&self.route.data, self.class).for_each(|it| prefetch(&it.head));
     }
 
     /// Starts loading what the QP's fields point to, before its bytes arrive.
     #[inline]
     pub fn prefetch_arrival(&self, cx: &Context<'_>) {
-        self.transit.prefetch();
+        self.transit.prefetch(&self.route.data, self.class, cx);
+        self.transit.prefetch_acks(&self.route.acks, self.ack_class.unwrap_or(0), cx);
         if self.arriving < self.sending {
             prefetch_if_any(self.messages.get(self.arriving as usize));
             prefetch(&self.last_ack);

@@ -6,6 +6,7 @@
 //! then moves the bytes that the links have really passed on. Where those differ from its offer, it counts the
 //! difference, by which [`crate::physics`] checks the link.
 
+use fabric_model::prefetch_start;
 use fabric_model::random::{Random, mix};
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +32,9 @@ pub(super) struct Transit {
     is_near_xoff: bool,
     /// Whether the bytes of this step were offered for a whole round. No queue holds those.
     is_for_round: bool,
+    /// The hops that were congested when the QP last looked, for its data and for its ACKs. They guide prefetching.
+    congested: HopSet,
+    congested_for_acks: HopSet,
     /// What makes the places of this QP's batches differ from those of others.
     salt: u32,
     /// One more than the index of this step's uneven offers in [`Context::forecasts`], or 0.
@@ -133,6 +137,7 @@ impl Transit {
         }
         cx.offer_to_own(route[0], class, Span::STEP, sent);
         let hops = cx.board.congested_hops(route).without_first();
+        self.congested = hops;
         let mut queues = cx.board.congested_among(hops, route, class);
         if self.held > 0 || queues.any(|it| it.next_passing.get() < 1.0) {
             self.is_uneven = true;
@@ -204,6 +209,7 @@ impl Transit {
     ) {
         let mut is_clear = self.held == 0 && !self.is_uneven;
         let hops = cx.board.congested_hops(route).without_first();
+        self.congested = hops;
         for queue in cx.board.congested_among(hops, route, class) {
             is_clear &= queue.passing.get() >= 1.0;
             passage.mark(queue);
@@ -293,7 +299,7 @@ impl Transit {
         cx: &Context<'_>,
     ) -> (u64, Option<u64>) {
         let (salt, is_small) =
-            (u64::from(self.salt) << 32, arriving <= queue.max_whole_batch.get());
+            (u64::from(self.salt) << 32, arriving <= queue.max_whole_batch.get().into());
         let place = (is_small && arriving > 0)
             .then(|| mix(cx.step.number << 8 ^ (hop - 1) as u64 ^ salt) % PLACES);
         let passing = match (queue.passing.get(), place) {
@@ -304,9 +310,27 @@ impl Transit {
         (passing, place)
     }
 
+    /// Starts loading what the next offer or advance along the `route` is likely to need.
     #[inline]
-    pub fn prefetch(&self) {
+    pub fn prefetch(&self, route: &[LinkId], class: u8, cx: &Context<'_>) {
+        if self.congested.is_empty() & (self.held == 0) {
+            return;
+        }
+        cx.board.prefetch_queues(self.congested, route, class);
         self.backlog.prefetch();
+        prefetch_start(cx.forecasts.get(self.forecasts as usize..).unwrap_or_default());
+    }
+
+    #[inline]
+    pub fn prefetch_acks(&self, links: &[LinkId], class: u8, cx: &Context<'_>) {
+        cx.board.prefetch_queues(self.congested_for_acks, links, class);
+    }
+
+    /// Returns how long the QP's ACKs wait on their way over these `links`.
+    #[inline]
+    pub fn wait_of_acks(&mut self, links: &[LinkId], class: u8, cx: &Context<'_>) -> u64 {
+        self.congested_for_acks = cx.board.congested_hops(links);
+        cx.board.wait_among(self.congested_for_acks, links, class)
     }
 
     /// Returns whether bytes are beyond the limit of the first switch's queue, which pauses the NIC.
