@@ -21,6 +21,8 @@ pub(super) struct Backlog {
     batches: VecDeque<Batch>,
     /// The hops that may have any.
     pub holding: HopSet,
+    /// How many the first of those hops has, or 0 if that has to be looked up.
+    of_first: u32,
 }
 
 /// The indexes of the batches that wait in one queue.
@@ -70,6 +72,8 @@ impl Backlog {
             start..start
         } else if self.holding.ends_with(hop) {
             start..self.batches.len()
+        } else if self.of_first > 0 && self.batches[0].hop as usize == hop {
+            0..self.of_first as usize
         } else {
             start..self.end_of(hop)
         }
@@ -105,7 +109,7 @@ impl Backlog {
             self.batches.insert(batches.end, batch);
         }
         batches.end += 1;
-        self.holding.set(batch.hop as usize, true);
+        self.note(batch.hop, batches);
     }
 
     /// Returns the position of the oldest of these `batches`.
@@ -149,16 +153,25 @@ impl Backlog {
             }
             whole += 1;
         }
-        if whole > batches.start {
-            self.holding.set(self.batches[batches.start].hop as usize, whole < batches.end);
+        if whole == batches.start {
+            return (released, marked);
         }
+        let hop = self.batches[batches.start].hop;
         if batches.start == 0 {
             (0..whole).for_each(|_| _ = self.batches.pop_front());
-        } else if whole > batches.start {
+        } else {
             self.batches.drain(batches.start..whole);
         }
         batches.end -= whole - batches.start;
+        self.note(hop, batches);
         (released, marked)
+    }
+
+    /// Notes that a `hop` now has these `batches`.
+    #[inline]
+    fn note(&mut self, hop: u32, batches: &Batches) {
+        self.holding.set(hop as usize, !batches.is_empty());
+        self.of_first = if batches.start == 0 { batches.end as u32 } else { self.of_first };
     }
 
     /// Gives the batches of each hop the one to which it is `moved`, and drops them if there is none.
@@ -166,7 +179,7 @@ impl Backlog {
         self.batches
             .retain_mut(|it| moved(it.hop as usize).map(|hop| it.hop = hop as u32).is_some());
         self.batches.make_contiguous().sort_by_key(|it| it.hop);
-        self.holding = HopSet::default();
+        (self.holding, self.of_first) = Default::default();
         self.batches.iter().for_each(|it| self.holding.set(it.hop as usize, true));
     }
 
@@ -186,6 +199,7 @@ impl Backlog {
         let (older, newer) = self.batches.as_slices();
         if !older.is_empty() {
             prefetch_lines(&older[0], 0..2);
+            self.batches.get(self.of_first as usize).inspect(|it| prefetch_lines(*it, 0..1));
             prefetch_start(if newer.is_empty() {
                 &older[older.len()..]
             } else {
