@@ -53,6 +53,7 @@ mod nic;
 mod observations;
 mod physics;
 mod port_load;
+mod ports;
 mod qp;
 mod queue;
 mod random_queue;

@@ -122,8 +122,8 @@ impl<'a> Network<'a> {
             classes: classes::of(experiment),
             corruption: Corruption::new(fabric, &links),
             ring_round_trips: RingRoundTrips::default(),
+            routing: Routing::new(fabric, &links),
             links,
-            routing: Routing::new(fabric),
             changes,
             epoch: 0,
             shortest_timeout: timers

@@ -5,7 +5,6 @@ use fabric_model::Fabric;
 use fabric_model::ecmp::Tracer;
 use fabric_model::fault::{self, Ports};
 use fabric_model::ids::{NodeId, PortId};
-use fabric_model::units::Bytes;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -13,8 +12,12 @@ use smallvec::SmallVec;
 use crate::board::LinkId;
 use crate::clock::{Picos, time};
 use crate::links::Links;
+use crate::ports::{Port, PortTable};
 
 pub(crate) type Hops = SmallVec<[LinkId; 6]>;
+
+/// The ports by which a packet leaves its NIC and each switch.
+type Exits = SmallVec<[Port; 6]>;
 
 /// The links of one QP. Both lists are empty if the QP has no way to its receiver.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -78,6 +81,7 @@ pub(crate) struct Routing<'a> {
     installed: Option<Tracer<'a>>,
     /// The same for the tables that they will have once they know of every fault.
     converged: Option<Tracer<'a>>,
+    ports: PortTable,
     dead_ports: Ports,
     /// The nodes that have any of those.
     struck: FxHashSet<NodeId>,
@@ -95,10 +99,11 @@ fn tables_around<'a>(dead: &Ports, fabric: &'a Fabric) -> Option<Tracer<'a>> {
 }
 
 impl<'a> Routing<'a> {
-    pub fn new(fabric: &'a Fabric) -> Self {
+    pub fn new(fabric: &'a Fabric, links: &Links) -> Self {
         let healthy = Tracer::of_single_hops(fabric, std::iter::empty());
         let (dead_ports, struck) = Default::default();
-        Self { healthy, installed: None, converged: None, dead_ports, struck }
+        let ports = PortTable::new(fabric, links);
+        Self { healthy, installed: None, converged: None, ports, dead_ports, struck }
     }
 
     /// Takes down the links that faults have cut at `now`, and no others.
@@ -123,41 +128,30 @@ impl<'a> Routing<'a> {
 
     /// Returns the route of a QP, or `None` if a fault leaves it none from its port.
     pub fn route(&self, address: Address, links: &Links, choose: Chooser<'_>) -> Option<Route> {
-        let fabric = self.healthy.fabric();
-        let (topology, latency) = (&fabric.topology, fabric.latency());
-        let (data, port) = self.follow(address, true, choose)?;
+        let (ports, data) = (&self.ports, self.follow(address, true, choose)?);
+        let port = data.last()?.peer_port;
         let back = Address { src: address.dst, dst: address.src, port, ..address };
-        let (acks, _) = self.follow(back, false, &mut by_hash)?;
-
-        let way = |&(node, port): &(NodeId, PortId)| topology.outgoing(node, port);
-        let link = |&(node, port): &(NodeId, PortId)| links.at(node, port);
-        let of_kilobyte = |hop| way(hop).cable.rate.byte_time().times(Bytes(1000)).as_picos();
-        let of_ack = |hop| latency.hop(way(hop), fabric.header_and_ack().1).as_picos();
-        let skew =
-            |hop| (links.all[link(hop) as usize].longest_delay - way(hop).cable.delay).as_picos();
-        let fixed = |hop| latency.fixed(way(hop)).as_picos();
+        let acks = self.follow(back, false, &mut by_hash)?;
+        let between_switches = data.get(1..data.len() - 1).unwrap_or_default();
+        let reaction = self.healthy.fabric().settings.nic.reaction.as_picos();
+        let intake = links.intakes.get(&address.dst).copied();
         Some(Route {
-            data: data.iter().map(link).chain(links.intakes.get(&address.dst).copied()).collect(),
-            acks: acks.iter().map(link).collect(),
-            fixed: data.iter().map(fixed).sum(),
-            inner: data[1..].iter().rev().skip(1).map(fixed).sum::<u64>() as f32,
-            skew: data.iter().map(skew).sum::<u64>() as f32,
-            byte_time: data[1..].iter().map(of_kilobyte).sum::<u64>() as f32 / 1000.0,
-            back: acks.iter().map(of_ack).sum::<u64>() + fabric.settings.nic.reaction.as_picos(),
+            data: data.iter().map(|it| it.link).chain(intake).collect(),
+            acks: acks.iter().map(|it| it.link).collect(),
+            fixed: ports.sum(&data, |it| it.fixed),
+            inner: ports.sum(between_switches, |it| it.fixed) as f32,
+            skew: ports.sum(&data, |it| it.skew) as f32,
+            byte_time: ports.sum(&data[1..], |it| it.of_kilobyte) as f32 / 1000.0,
+            back: ports.sum(&acks, |it| it.of_ack) + reaction,
         })
     }
 
-    /// Returns the egress ports of a packet, and the port at which it arrives.
+    /// Returns the egress ports of a packet.
     ///
     /// A switch that knows no way to the receiver uses its healthy table, which works again once a link has returned.
     /// A switch that is a dead end passes packets to its other neighbours, so sprayed ones find a way at once.
     /// So do others, unless that neighbour sends them back.
-    fn follow(
-        &self,
-        address: Address,
-        is_data: bool,
-        choose: Chooser<'_>,
-    ) -> Option<(fabric_model::ecmp::Hops, PortId)> {
+    fn follow(&self, address: Address, is_data: bool, choose: Chooser<'_>) -> Option<Exits> {
         let is_sprayed = self.healthy.fabric().settings.max_paths_at_once() > 1.0;
         let mut tracers = self.installed.iter().chain([&self.healthy]);
         tracers.find_map(|it| self.follow_tables(it, address, is_data, choose)).or_else(|| {
@@ -199,15 +193,14 @@ impl<'a> Routing<'a> {
         Address { src, dst, port, entropy }: Address,
         is_data: bool,
         choose: Chooser<'_>,
-    ) -> Option<(fabric_model::ecmp::Hops, PortId)> {
-        let topology = &tracer.fabric().topology;
-        let mut hops = fabric_model::ecmp::Hops::new();
+    ) -> Option<Exits> {
+        let mut exits = Exits::new();
         let mut next = Some((src, port)).filter(|_| self.works(src, port))?;
         loop {
-            hops.push(next);
-            let link = topology.ports(next.0)[next.1.index()];
+            let link = self.ports.at(next.0, next.1);
+            exits.push(link);
             if link.peer == dst {
-                return Some((hops, link.peer_port));
+                return Some(exits);
             }
             let (mut ports, hash) = tracer.next_hops(link.peer, (src, dst), entropy, is_data);
             let working: SmallVec<[PortId; 64]>;
