@@ -112,6 +112,7 @@ impl Host {
     pub fn receive(&mut self, mut event: HostEvent, earliest: Picos) -> Picos {
         let at = picos(event.at).max(self.clock).max(earliest);
         event.at = time(at);
+        self.runner.prefetch_for(&event);
         self.runner.receive_event(event);
         self.timer = self.timer.min(at);
         at

@@ -1,6 +1,6 @@
 //! A shard is a run of consecutive domains. One thread at a time steps it.
 
-use std::sync::{Mutex, MutexGuard};
+use std::sync::Mutex;
 
 use fabric_forkjoin::MAX_TASKS_PER_THREAD;
 use fabric_model::ids::NodeId;
@@ -29,8 +29,8 @@ const STAGES: usize = 4;
 pub(crate) struct Team {
     pub threads: usize,
     places: Vec<Place>,
-    /// For each domain, its shard and its index among the domains of that shard.
-    owners: Vec<(u32, u32)>,
+    /// For each node that is a host: its shard, its domain in that shard, and its index in that domain.
+    homes: Vec<[u32; 3]>,
     /// How many domains each shard has.
     pub sizes: Vec<usize>,
     pub states: Vec<ShardState>,
@@ -73,25 +73,40 @@ impl Team {
             held += domain.hosts.len();
         }
         let states = sizes.iter().map(|_| ShardState::default()).collect();
-        Self { threads, places, owners, sizes, states }
+        let home = |place: &Place| {
+            let (shard, domain) = owners.get(place.domain as usize).copied().unwrap_or_default();
+            [shard, domain, place.index]
+        };
+        Self { threads, homes: places.iter().map(home).collect(), places, sizes, states }
     }
 
     /// Returns the shard of a `host`, its domain in that shard, and its index in that domain.
     #[inline]
     fn find(&self, host: NodeId) -> (usize, usize, u32) {
-        let place = self.places[host.index()];
-        let (shard, domain) = self.owners[place.domain as usize];
-        (shard as usize, domain as usize, place.index)
+        let [shard, domain, index] = self.homes[host.index()];
+        (shard as usize, domain as usize, index)
     }
 
-    /// Returns the mail of a `host`'s shard, for an item that is due `at` that time.
+    /// Posts some `items`, whose hosts and times `address_of` returns. Consecutive ones for one shard take its lock once.
     #[inline]
-    fn mail_for(&self, host: NodeId, at: Picos) -> MutexGuard<'_, Mail> {
-        let state = &self.states[self.find(host).0];
-        let mail = state.mail.lock().expect("no thread panics while it holds mail");
-        state.next_event.lower_to(at);
-        state.has_mail.set(true);
-        mail
+    fn post<T>(
+        &self,
+        items: &mut Vec<T>,
+        address_of: impl Fn(&T) -> (NodeId, Picos),
+        add: impl Fn(&mut Mail, T),
+    ) {
+        let (shard_of, mut items) = (|it: &T| self.find(address_of(it).0).0, items.drain(..));
+        while let Some(shard) = items.as_slice().first().map(shard_of) {
+            let (state, mut earliest) = (&self.states[shard], NEVER);
+            let count = items.as_slice().iter().take_while(|it| shard_of(it) == shard).count();
+            let mut mail = state.mail.lock().expect("no thread panics while it holds mail");
+            for item in items.by_ref().take(count) {
+                earliest = earliest.min(address_of(&item).1);
+                add(&mut mail, item);
+            }
+            state.next_event.lower_to(earliest);
+            state.has_mail.set(true);
+        }
     }
 }
 
@@ -108,6 +123,8 @@ pub(crate) struct Shard<'a> {
     /// Whether the run has too many hosts for the cache.
     is_large: bool,
     outgoing: Vec<HostEvent>,
+    /// The deliveries for other shards.
+    foreign: Vec<Delivery>,
 }
 
 impl<'a> Shard<'a> {
@@ -126,6 +143,7 @@ impl<'a> Shard<'a> {
             nics: Sweep::new(is_large),
             is_large,
             outgoing: Vec::new(),
+            foreign: Vec::new(),
         }
     }
 
@@ -144,9 +162,11 @@ impl<'a> Shard<'a> {
         self.nics.clear(cx);
         for (position, &index) in self.due.iter().enumerate() {
             if self.is_large {
-                look_ahead(&self.due[position..], 1, |&later, stage| {
-                    self.domains[later].prefetch(stage, cx.step.until)
-                });
+                look_ahead::<STAGES, _>(
+                    &self.due[position..],
+                    (position == 0, 1),
+                    |&later, stage| self.domains[later].prefetch(stage, cx.step.until),
+                );
             }
             let domain = &mut self.domains[index];
             events += domain.run_workloads(&self.team.places, &mut self.outgoing, cx);
@@ -168,16 +188,16 @@ impl<'a> Shard<'a> {
 
     /// Turns the deliveries of this step's pieces into those of the joined units that they complete.
     fn deliver_pieces(&mut self) {
-        let (team, mut pieces) = (self.team, self.cx.pieces.drain(..));
-        while let Some(piece) = pieces.next() {
+        let (team, pieces) = (self.team, &self.cx.pieces);
+        for (position, &piece) in pieces.iter().enumerate() {
             if self.is_large {
-                look_ahead(pieces.as_slice(), 3, |later, stage| {
+                look_ahead::<3, _>(&pieces[position..], (position == 0, 3), |later, stage| {
                     let (_, domain, host) = team.find(later.src);
                     let joins = &self.domains[domain].hosts[host as usize].nic.completions.joins;
-                    match stage {
-                        0 => {}
-                        1 => prefetch(joins),
-                        _ => joins.prefetch(later.join, stage == 3),
+                    if stage == 0 {
+                        prefetch(joins)
+                    } else {
+                        joins.prefetch(later.join, stage == 2)
                     }
                 });
             }
@@ -185,6 +205,7 @@ impl<'a> Shard<'a> {
             let joins = &mut self.domains[domain].hosts[host as usize].nic.completions.joins;
             joins.deliver(piece, &mut self.cx.deliveries);
         }
+        self.cx.pieces.clear();
     }
 
     /// Posts the shard's mail, and says when it next has something to do.
@@ -218,16 +239,20 @@ impl<'a> Shard<'a> {
 
     /// Passes on the step's deliveries and out-of-band events. Deliveries within the shard skip the mail.
     fn post_mail(&mut self) {
-        let (team, number, now) = (self.team, self.number, self.cx.step.until);
         let mut deliveries = std::mem::take(&mut self.cx.deliveries);
-        for delivery in deliveries.extract_if(.., |it| team.find(it.envelope.dst).0 != number) {
-            team.mail_for(delivery.envelope.dst, delivery.at).deliveries.push(delivery);
-        }
         self.deliver(&mut deliveries);
         self.cx.deliveries = deliveries;
-        for event in self.outgoing.drain(..) {
-            team.mail_for(event.host, picos(event.at)).host_events.push((event, now));
-        }
+        let (team, now) = (self.team, self.cx.step.until);
+        team.post(
+            &mut self.foreign,
+            |it| (it.envelope.dst, it.at),
+            |mail, it| mail.deliveries.push(it),
+        );
+        team.post(
+            &mut self.outgoing,
+            |it| (it.host, picos(it.at)),
+            |mail, it| mail.host_events.push((it, now)),
+        );
     }
 
     fn collect_mail(&mut self) {
@@ -245,29 +270,47 @@ impl<'a> Shard<'a> {
         }
     }
 
+    /// Gives this shard's hosts their `deliveries`, and puts the others aside.
     fn deliver(&mut self, deliveries: &mut Vec<Delivery>) {
-        let mut deliveries = deliveries.drain(..);
-        while let Some(delivery) = deliveries.next() {
-            for stage in 0..if self.is_large { 2 } else { 0 } {
-                if let Some(later) = deliveries.as_slice().get(15 - stage * 8) {
-                    let (_, domain, host) = self.team.find(later.envelope.dst);
-                    self.domains[domain].hosts[host as usize].prefetch_for_delivery(stage);
-                }
+        let (count, mut deliveries) = (deliveries.len(), deliveries.drain(..));
+        loop {
+            if self.is_large {
+                let pace = (deliveries.len() == count, 8);
+                look_ahead::<2, _>(deliveries.as_slice(), pace, |later, stage| {
+                    let (shard, domain, host) = self.team.find(later.envelope.dst);
+                    if shard == self.number {
+                        self.domains[domain].hosts[host as usize].prefetch_for_delivery(stage);
+                    }
+                });
             }
-            let (_, domain, host) = self.team.find(delivery.envelope.dst);
-            self.next_events[domain] = self.next_events[domain].min(delivery.at);
-            self.domains[domain].expect(host, delivery);
+            let Some(delivery) = deliveries.next() else { return };
+            let (shard, domain, host) = self.team.find(delivery.envelope.dst);
+            if shard == self.number {
+                self.next_events[domain] = self.next_events[domain].min(delivery.at);
+                self.domains[domain].expect(host, delivery);
+            } else {
+                self.foreign.push(delivery);
+            }
         }
     }
 }
 
-/// Has later `items` prefetched while the first is handled. The stages of one item are so
-/// many items `apart`.
+/// Has later `items` prefetched in so many stages, while the first is handled. The stages of one item are so many items `apart`.
+/// If that item `is_first` of all, those just after it have the stages that they would miss.
 #[inline(always)]
-fn look_ahead<T>(items: &[T], apart: usize, prefetch: impl Fn(&T, usize)) {
+fn look_ahead<const STAGES: usize, T>(
+    items: &[T],
+    (is_first, apart): (bool, usize),
+    prefetch: impl Fn(&T, usize),
+) {
     for stage in 0..STAGES {
-        if let Some(item) = items.get((STAGES - stage) * apart) {
+        let ahead = (STAGES - stage) * apart;
+        let mut next = if is_first { 0 } else { ahead };
+        while next <= ahead
+            && let Some(item) = items.get(next)
+        {
             prefetch(item, stage);
+            next += 1;
         }
     }
 }

@@ -337,8 +337,9 @@ impl Qp {
         self.arriving -= 1;
         self.messages.pop_front();
         // An empty ring buffer starts again at its first slot, which is the likeliest to be in the cache.
-        if self.messages.is_empty() {
-            self.messages.clear();
+        match self.messages.front() {
+            None => self.messages.clear(),
+            Some(next) => fabric_model::prefetch(next),
         }
     }
 

@@ -162,11 +162,22 @@ impl WorkloadRunner {
     /// Starts loading what the timers before `until` will need, and the messages that arrive or end on some `channels`. Those have
     /// one bit each, which is their number modulo 64. It reads what step 1 of [`Self::prefetch`] has loaded, and affects only speed.
     #[inline(always)]
-    pub fn prefetch_due(&self, until: Time, channels: u64) {
+    pub fn prefetch_due(&self, until: Time, mut channels: u64) {
         if self.scale_up_timer != Time::NEVER || self.ended_units.len() > 0 {
             self.prefetch_tables();
+            for (_, unit) in self.ended_units.iter().take_while(|it| it.0 < until) {
+                channels |= 1_u64.wrapping_shl(unit.channel.into());
+            }
         }
         self.workload.prefetch_due(until, channels);
+    }
+
+    /// Starts loading what an `event` will need that is about to be [received](Self::receive_event). This affects only speed.
+    #[inline(always)]
+    pub fn prefetch_for(&self, event: &HostEvent) {
+        if let OutOfBandEvent::UnitEnded(unit) = event.event {
+            self.workload.prefetch_due(Time::ZERO, 1_u64.wrapping_shl(unit.channel.into()));
+        }
     }
 
     /// Does what is due at `now`, which must be [`Self::next_timer`].
