@@ -131,7 +131,13 @@ impl<'a> Context<'a> {
     /// data in its other direction.
     #[inline]
     pub fn acks_on(&self, link: LinkId) -> f64 {
-        let reverse = self.board.link(self.board.link(link).reverse);
+        self.acks_for(self.board.link(link).reverse)
+    }
+
+    /// Returns the bytes of the ACKs for the data that the link `reverse` carries in this step.
+    #[inline]
+    pub fn acks_for(&self, reverse: LinkId) -> f64 {
+        let reverse = self.board.link(reverse);
         reverse.load.in_step(&self.step).min(reverse.capacity) as f64 * self.net.ack_share
     }
 }

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use fabric_model::{prefetch, prefetch_lines};
+use fabric_model::prefetch;
 use serde::{Deserialize, Serialize};
 
 use crate::arbiter::{Sender, least};
@@ -39,7 +39,7 @@ const EVERY_STEP: Turns = Turns { senders: 1, stride: 1 };
 
 const MAX_PREFETCHED: u32 = 64;
 
-/// It costs less to prefetch all QPs of a lane with so few than to choose among them.
+/// In a lane with so few entries, it is not worth working out whose turn it is, or whose bytes move, in order to prefetch.
 const FEW_ENTRIES: usize = 6;
 
 /// ACKs that take less of a link than this are not worth a look at its other direction.
@@ -50,6 +50,8 @@ pub(crate) struct Lane {
     pub link: LinkId,
     /// The link of the other direction.
     reverse: LinkId,
+    /// The bytes that the link can send in a step.
+    in_step: u64,
     pub class: u8,
     /// The bytes that ACKs took of the link in the last step.
     acks: f32,
@@ -95,6 +97,7 @@ impl Lane {
         Self {
             link,
             reverse: cx.board.link(link).reverse,
+            in_step: cx.board.link(link).capacity,
             class,
             acks: 0.0,
             sent_until: 0,
@@ -151,7 +154,7 @@ impl Lane {
     /// Returns how many bytes of data the lane's link can send in a picosecond.
     #[inline]
     fn capacity(&self, cx: &Context<'_>) -> f64 {
-        let in_step = cx.board.link(self.link).capacity.max(1) as i64 as f64;
+        let in_step = self.in_step.max(1) as i64 as f64;
         (in_step - f64::from(self.acks).min(in_step / 2.0)) / cx.step.length
     }
 
@@ -193,6 +196,7 @@ impl Lane {
     /// Gives each QP the route that holds after a fault. Those that it affects leave the lane, and are put among the
     /// `moved`. The others keep their turns.
     pub fn follow_routes(&mut self, qps: &mut [Qp], moved: &mut Vec<u32>, cx: &Context<'_>) {
+        self.in_step = cx.board.link(self.link).capacity;
         let mut kept = 0;
         self.entries.retain(|entry| {
             let qp = &mut qps[entry.qp as usize];
@@ -217,16 +221,14 @@ impl Lane {
         if self.wakes_at >= cx.step.until {
             return;
         }
-        prefetch(cx.board.link(self.link));
-        if has_sent {
-            prefetch(cx.board.link(self.reverse));
-        }
-        let has_few = self.entries.len() <= FEW_ENTRIES;
-        if !has_few && self.watching + self.bundles > 0 {
-            prefetch(&self.entries[..]);
-        } else if let Some(first) = self.entries.get(if has_few { 0 } else { self.turn as usize }) {
-            prefetch_lines(first, 0..size_of::<[Entry; FEW_ENTRIES]>().div_ceil(64));
-        }
+        prefetch(cx.board.link(if has_sent { self.reverse } else { self.link }));
+        let is_wide = self.entries.len() <= FEW_ENTRIES || self.watching + self.bundles > 0;
+        let in_turn = (self.turn.min(self.entries.len() as u32) as usize, self.looked_at as usize);
+        prefetch(match in_turn {
+            _ if is_wide => &self.entries[..],
+            _ if has_sent => &self.entries[self.candidates()],
+            (turn, count) => &self.entries[turn..self.entries.len().min(turn + count + 1)],
+        });
     }
 
     /// Adds the slots of the QPs that this step is likely to visit to the `expected`.
@@ -237,7 +239,8 @@ impl Lane {
         }
         let (all, in_turn) = (self.entries.len(), self.looked_at.min(MAX_PREFETCHED) as usize + 1);
         if all <= FEW_ENTRIES {
-            return expected.extend(self.slots());
+            let is_likely = |it: &&Entry| it.wait.next_look() < cx.step.until;
+            return self.entries.iter().filter(is_likely).for_each(|it| expected.push(it.qp));
         }
         let mut index = self.turn as usize;
         for position in 0..if self.watching + self.bundles > 0 { all } else { all.min(in_turn) } {
@@ -435,7 +438,7 @@ impl Lane {
                 self.watching += u32::from(entry.wait.watch.is_set());
                 self.draining += u32::from(entry.wait.sends_at == NEVER);
                 is_busy |= entry.wait.sends_at == 0;
-                if entry.wait.sends_at == 0 && qp.is_nearly_sent(cx) {
+                if entry.wait.sends_at == 0 && qp.is_nearly_sent(self.in_step) {
                     keeper = Some(qp.slot);
                 }
             }
@@ -444,7 +447,7 @@ impl Lane {
             self.turn = self.entries.iter().take_while(|it| it.qp != slot).count() as u32;
         }
         if cx.net.ack_share > MIN_ACK_SHARE {
-            self.acks = cx.acks_on(self.link) as f32;
+            self.acks = cx.acks_for(self.reverse) as f32;
         }
         let waits = self.entries.iter().map(|entry| entry.wait.sends_at);
         self.wakes_at = if is_busy || self.watching > 0 { 0 } else { waits.min().unwrap_or(NEVER) };

@@ -147,7 +147,10 @@ impl Sweep {
             cx.ahead.advance_to(self.visits.slots.len() - member.slots.start);
         }
         if let Some(member) = in_stage(5) {
-            member.for_each_qp(&self.visits.slots, domains, |qp| qp.prefetch_arrival(cx));
+            let completions = &member.nic(domains).completions;
+            member.for_each_qp(&self.visits.slots, domains, |qp| {
+                qp.prefetch_arrival(completions, cx)
+            });
         }
     }
 }

@@ -53,22 +53,13 @@ use ring_latency::RingLatency;
 pub(crate) use ring_latency::RingRoundTrips;
 use transit::{Transit, Watch};
 
-/// A large run's QPs do not fit in any cache, so the fields are ordered by how often they are needed.
+/// A large run's QPs do not fit in any cache, so the fields are ordered by how often they are needed. A blank line ends each
+/// cache line.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(C, align(64))]
 pub(crate) struct Qp {
-    /// The offsets up to which bytes have been posted, sent, and accepted by the receiver.
-    end: u64,
-    pub sent: u64,
-    pub arrived: u64,
-    /// The bytes that were sent in this step, and when the first and the last of them left.
-    sent_in_step: u64,
-    sent_from: Picos,
-    pub sent_until: Picos,
-    next: Next,
-    pacer: Pacer,
-    recovery: Option<Box<Recovery>>,
-    credit: Option<Box<Credit>>,
+    /// Its links fill the first line.
+    pub route: Route,
     /// The indexes in `messages` of the first that has not been sent whole, and that has not arrived whole.
     sending: u32,
     pub arriving: u32,
@@ -80,14 +71,11 @@ pub(crate) struct Qp {
     pub slot: u32,
     /// The link of the port on which the QP sends.
     pub link: LinkId,
-    /// The bytes that have arrived through marking queues, and do not yet make a packet.
-    part_of_packet: u32,
     pub class: u8,
     /// The class of the ACKs, if they share one with any data.
     ack_class: Option<u8>,
     /// Whether the QP is in a lane of its NIC.
     pub is_active: bool,
-    starts_flowlet: bool,
     /// Whether a record says that congestion control has slowed the oldest message, or the open tally.
     pub has_backed_off: bool,
     /// Whether the last bytes met a queue that held or marked them.
@@ -95,35 +83,54 @@ pub(crate) struct Qp {
     /// The steps between the QP's turns, when it last had one.
     stride: u8,
     reads_acks: bool,
+
+    /// The offsets up to which bytes have been posted, sent, and accepted by the receiver.
+    end: u64,
+    pub sent: u64,
+    pub arrived: u64,
+    /// The bytes that were sent in this step, and when the first and the last of them left.
+    sent_in_step: u64,
+    sent_from: Picos,
+    pub sent_until: Picos,
+    recovery: Option<Box<Recovery>>,
+    credit: Option<Box<Credit>>,
+
+    next: Next,
+    pacer: Pacer,
+    /// The bytes that have arrived through marking queues, and do not yet make a packet.
+    part_of_packet: u32,
+    starts_flowlet: bool,
     /// Whether it has had pieces of joined units since it was last empty, and whether it has had other messages.
     has_pieces: bool,
     has_others: bool,
     /// The most messages that have waited to be sent together, since the QP last had none.
     most_waiting: u8,
-    pub route: Route,
-    transit: Transit,
-    random: Random,
-    pub control: Control,
 
+    transit: Transit,
+
+    pub control: Control,
     /// The messages that have not ended, oldest first.
     pub messages: VecDeque<Posted>,
+
     /// How many messages have ever been posted.
     pub posted: u64,
     /// When the last message arrived, and when the last ACK of a message does.
     last_delivery: Picos,
+    random: Random,
     last_ack: Picos,
     pub id: u32,
     pub address: Address,
     /// How many faults had begun or ended when `route` was found.
     pub epoch: u32,
-    ring: RingLatency,
-    pub tally: Tally,
-    pub outage: Option<Box<Outage>>,
     pub priority: Priority,
     pub channel: u8,
     pub is_open: bool,
     /// Whether it was opened for a collective, or a spread knows it by its slot.
     pub is_of_collective: bool,
+
+    ring: RingLatency,
+    pub outage: Option<Box<Outage>>,
+    pub tally: Tally,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -5,6 +5,7 @@ use std::mem::offset_of;
 use fabric_model::{prefetch, prefetch_lines};
 
 use super::{Posted, Qp};
+use crate::completions::Completions;
 use crate::context::Context;
 
 #[inline(always)]
@@ -14,17 +15,15 @@ fn prefetch_if_any(message: Option<&Posted>) {
     }
 }
 
+const _: () = assert!(Qp::HOT_LINES <= 7);
+
 impl Qp {
     /// The cache lines that every visit needs.
     pub const HOT_LINES: usize = offset_of!(Self, posted).div_ceil(64);
 
     #[inline]
     pub fn prefetch_for_posting(&self) {
-        prefetch_lines(self, 0..offset_of!(Self, route).div_ceil(64));
-        prefetch(&self.transit.held);
-        prefetch(&self.control.members);
-        prefetch(&self.messages);
-        prefetch(&self.epoch);
+        prefetch_lines(self, 1..Self::HOT_LINES + 1);
     }
 
     /// Starts loading the last message, and the place that the next will most likely have.
@@ -44,20 +43,24 @@ impl Qp {
             prefetch_if_any(self.messages.get(self.sending as usize + 1));
         }
         self.transit.prefetch(&self.route.data, self.class, cx);
+        if self.reads_acks {
+            prefetch(&self.random);
+        }
         self.control.prefetch_for_sending(&cx.step);
     }
 
     /// Starts loading what the QP's fields point to, before its bytes arrive.
     #[inline]
-    pub fn prefetch_arrival(&self, cx: &Context<'_>) {
+    pub fn prefetch_arrival(&self, completions: &Completions, cx: &Context<'_>) {
         self.transit.prefetch(&self.route.data, self.class, cx);
         self.transit.prefetch_acks(&self.route.acks, self.ack_class.unwrap_or(0), cx);
         if self.arriving < self.sending {
             prefetch_if_any(self.messages.get(self.arriving as usize));
-            prefetch(&self.last_ack);
-            prefetch(&self.ring);
+            prefetch_lines(self, Self::HOT_LINES..Self::HOT_LINES + 2);
+            completions.timed.prefetch_end();
         }
         if self.reads_acks || self.meets_congestion {
+            prefetch(&self.random);
             self.control.prefetch_for_arrival(cx.net);
         }
         if cx.net.fabric.needs.telemetry {

@@ -28,13 +28,14 @@ impl Qp {
         }
     }
 
-    /// Returns whether so little of the next message is left that the QP should keep its turn.
+    /// Returns whether so little of the next message is left that the QP should keep its turn, on a link with this
+    /// `capacity` in a step.
     ///
     /// If every such rest waited for its next turn, the messages of a ring's channels would end together, and the
     /// link would idle until their successors came. With packets, channels drift apart; see journal/211.
     #[inline]
-    pub fn is_nearly_sent(&self, cx: &Context<'_>) -> bool {
-        self.next_to_send().is_some_and(|(_, left)| left * 3 <= cx.board.link(self.link).capacity)
+    pub fn is_nearly_sent(&self, capacity: u64) -> bool {
+        self.next_to_send().is_some_and(|(_, left)| left * 3 <= capacity)
     }
 
     /// Returns what the QP would send in a round, or `None` if feedback may soon change that.
