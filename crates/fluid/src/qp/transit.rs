@@ -131,7 +131,7 @@ impl Transit {
     /// Offers each link of `route` the bytes that should reach it, if the NIC has `sent` so many.
     #[inline]
     pub fn offer(&mut self, route: &[LinkId], class: u8, sent: u64, cx: &mut Context<'_>) {
-        (self.is_uneven, self.may_pause) = (false, false);
+        (self.is_uneven, self.may_pause, self.is_for_round) = (false, false, false);
         if sent == 0 && self.held == 0 {
             return;
         }
@@ -144,6 +144,12 @@ impl Transit {
             return self.offer_unevenly((route, hops), class, sent, cx);
         }
         route[1..].iter().for_each(|&link| cx.offer(link, class, Span::STEP, sent));
+    }
+
+    /// Returns whether no queue holds bytes, and all links have been offered those that the NIC has sent.
+    #[inline]
+    pub fn is_even(&self) -> bool {
+        (self.held == 0) & (self.is_for_round | !self.is_uneven)
     }
 
     /// Offers the links of `route` the bytes that the NIC has `sent` for the rest of a `round`.
