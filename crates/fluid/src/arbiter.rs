@@ -4,11 +4,11 @@
 //! change whenever a message is posted or has been sent, and those times are exact within the step.
 
 use crate::classes::{self, ByClass};
-use crate::clock::{Picos, Step};
+use crate::clock::{NEVER, Picos, Step};
 use crate::context::Context;
 use crate::qp::{Allowance, Qp, Turns};
 
-/// A QP that may send in this step. Times are picoseconds since the step began.
+/// A QP that may send in this step. Its fractional times are picoseconds since the step began.
 #[derive(Debug)]
 pub(crate) struct Sender {
     qp: u32,
@@ -24,8 +24,8 @@ pub(crate) struct Sender {
     left: f64,
     rate: f64,
     /// When the QP sent its first and its last byte.
-    first: f64,
-    last: f64,
+    first: Picos,
+    last: Picos,
 }
 
 impl Sender {
@@ -42,8 +42,8 @@ impl Sender {
             ready_at: (posted_at.max(allowance.from) - cx.step.from) as i64 as f64,
             left: left as i64 as f64,
             rate: 0.0,
-            first: f64::INFINITY,
-            last: 0.0,
+            first: NEVER,
+            last: 0,
         }
     }
 
@@ -98,7 +98,7 @@ pub(crate) fn run(
 ) -> f64 {
     let Some(class) = senders.first().map(|it| it.class) else { return 0.0 };
     let has_one_class = cx.net.classes.len() == 1 || senders.iter().all(|it| it.class == class);
-    let (mut now, mut sent) = (0.0, 0.0);
+    let (mut now, mut from, mut sent) = (0.0, step.from, 0.0);
     while now < step.length {
         let mut share = allot(senders, (now, capacity), has_one_class, cx);
         let mut next = step.length;
@@ -111,12 +111,13 @@ pub(crate) fn run(
                 next = now + bytes / sender.rate;
             }
         }
+        let until = instant(next, step);
         for sender in senders.iter_mut().filter(|it| it.rate > 0.0) {
             let bytes = sender.rate * (next - now);
             sent += bytes;
             sender.left -= bytes;
             sender.allowed -= bytes;
-            (sender.first, sender.last) = (least(sender.first, now), next);
+            (sender.first, sender.last) = (sender.first.min(from), until);
             if sender.left < 0.5 {
                 share.in_turn = share.in_turn.saturating_sub(1);
                 let turns = (share.in_turn, cx.net.packet as i64 as f64 / capacity);
@@ -126,10 +127,10 @@ pub(crate) fn run(
                 sender.ready_at = f64::INFINITY;
             }
         }
-        now = next;
+        (now, from) = (next, until);
     }
     for sender in senders.iter().filter(|it| it.first <= it.last) {
-        let times = (instant(sender.first, step), instant(sender.last, step));
+        let times = (sender.first, sender.last);
         qps[sender.qp as usize].end_sending(times, (sender.left + 0.5) as i64 as u64, cx);
     }
     sent

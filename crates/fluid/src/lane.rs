@@ -53,8 +53,9 @@ pub(crate) struct Lane {
     /// The bytes that the link can send in a step.
     in_step: u64,
     pub class: u8,
-    /// The bytes that ACKs took of the link in the last step.
+    /// The bytes that ACKs took of the link in the last step, and how many bytes of data that leaves it in a picosecond.
     acks: f32,
+    capacity: f64,
     /// When the lane last sent a byte.
     pub sent_until: Picos,
     /// The index of the entry that is next in turn.
@@ -112,7 +113,8 @@ pub(crate) struct Visited {
 
 impl Lane {
     pub fn new(link: LinkId, class: u8, cx: &Context<'_>) -> Self {
-        Self {
+        let mut lane = Self {
+            capacity: 0.0,
             link,
             reverse: cx.board.link(link).reverse,
             in_step: cx.board.link(link).capacity,
@@ -132,7 +134,9 @@ impl Lane {
             rounds: Rounds::default(),
             planned_until: 0,
             entries: Vec::new(),
-        }
+        };
+        lane.renew_capacity(cx);
+        lane
     }
 
     /// Returns how the lane's QPs take turns.
@@ -169,17 +173,16 @@ impl Lane {
         self.entries.iter().filter(|it| !it.is_bundle && it.wait.sends_at != NEVER).count()
     }
 
-    /// Returns how many bytes of data the lane's link can send in a picosecond.
     #[inline]
-    fn capacity(&self, cx: &Context<'_>) -> f64 {
+    fn renew_capacity(&mut self, cx: &Context<'_>) {
         let in_step = self.in_step.max(1) as i64 as f64;
-        (in_step - f64::from(self.acks).min(in_step / 2.0)) / cx.step.length
+        self.capacity = (in_step - least(f64::from(self.acks), in_step / 2.0)) / cx.step.length;
     }
 
-    /// Returns the part of [`Self::capacity`] that no round has taken.
+    /// Returns the part of the capacity that no round has taken.
     #[inline]
     pub fn spare(&self, cx: &Context<'_>) -> f64 {
-        self.rounds.spare(self.capacity(cx), cx.step.from)
+        self.rounds.spare(self.capacity, cx.step.from)
     }
 
     /// Returns the longest round that the lane can plan now, if any.
@@ -215,6 +218,7 @@ impl Lane {
     /// `moved`. The others keep their turns.
     pub fn follow_routes(&mut self, qps: &mut [Qp], moved: &mut Vec<u32>, cx: &Context<'_>) {
         self.in_step = cx.board.link(self.link).capacity;
+        self.renew_capacity(cx);
         let mut kept = 0;
         self.entries.retain(|entry| {
             let qp = &mut qps[entry.qp as usize];
@@ -293,7 +297,7 @@ impl Lane {
         qp.date_back(self.sent_until, cx);
         self.rounds.on_wake(qp, self.sent_until, cx.step.from);
         let bytes = qp.next_to_send().map_or(0, |it| it.1) as i64 as f64;
-        let (count, capacity) = (self.entries.len(), self.capacity(cx));
+        let (count, capacity) = (self.entries.len(), self.capacity);
         let sends_at = self.rounds.admits_at(bytes, capacity, cx);
         self.wakes_at = self.wakes_at.min(sends_at);
 
@@ -485,6 +489,7 @@ impl Lane {
         }
         if cx.net.ack_share > MIN_ACK_SHARE {
             self.acks = cx.acks_for(self.reverse) as f32;
+            self.renew_capacity(cx);
         }
         let waits = self.entries.iter().map(|entry| entry.wait.sends_at);
         self.wakes_at = if is_busy || self.watching > 0 { 0 } else { waits.min().unwrap_or(NEVER) };

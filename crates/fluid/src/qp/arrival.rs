@@ -97,7 +97,7 @@ impl Qp {
     }
 
     /// Returns when the QP's bytes in queues next move.
-    #[inline]
+    #[inline(always)]
     pub fn watch(&self) -> Watch {
         self.transit.watch(&self.route.data)
     }

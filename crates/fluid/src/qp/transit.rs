@@ -347,20 +347,24 @@ impl Transit {
                 .is_some_and(|queue| self.backlog.is_over_limit(&batches, queue, cx))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn watch(&self, route: &[LinkId]) -> Watch {
-        let mut watch = Watch::NOTHING;
         if self.held == 0 {
-            return watch;
+            return Watch::NOTHING;
+        } else if self.may_pause {
+            return Watch::EVERY_STEP;
         }
-        for (index, (hop, batches)) in self.backlog.hops().enumerate() {
-            if self.may_pause || index == watch.links.len() {
-                return Watch::EVERY_STEP;
-            }
-            watch.links[index] = route[hop];
-            watch.heads[index] = self.backlog.position(&batches) + 1;
+        // A watch that was filled in by index would be in memory, and a copy of it would wait for all earlier stores.
+        let mut hops = self.backlog.hops();
+        let mut next = || match hops.next() {
+            Some((hop, batches)) => (route[hop], self.backlog.position(&batches) + 1),
+            None => (0, u64::MAX),
+        };
+        let (first, second) = (next(), next());
+        match hops.next() {
+            Some(_) => Watch::EVERY_STEP,
+            None => Watch { links: [first.0, second.0], heads: [first.1, second.1] },
         }
-        watch
     }
 
     /// Returns the bytes that wait at the link at this position in the route, or beyond it.
