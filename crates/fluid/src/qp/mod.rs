@@ -45,7 +45,7 @@ use crate::routing::{Address, Route};
 use crate::tally::Tally;
 use control::Control;
 use credit::Credit;
-use next::Next;
+use next::{Kinds, Next};
 use pacer::Pacer;
 pub(crate) use pacer::{Allowance, Turns};
 use recovery::Recovery;
@@ -101,9 +101,7 @@ pub(crate) struct Qp {
     /// The bytes that have arrived through marking queues, and do not yet make a packet.
     part_of_packet: u32,
     starts_flowlet: bool,
-    /// Whether it has had pieces of joined units since it was last empty, and whether it has had other messages.
-    has_pieces: bool,
-    has_others: bool,
+    kinds: Kinds,
     /// The most messages that have waited to be sent together, since the QP last had none.
     most_waiting: u8,
 
@@ -203,8 +201,7 @@ impl Qp {
             slot,
             stride: 1,
             most_waiting: 0,
-            has_pieces: false,
-            has_others: false,
+            kinds: Kinds::default(),
             meets_congestion: false,
             is_open: true,
             is_of_collective: first.is_of_nccl(),
@@ -305,8 +302,10 @@ impl Qp {
         let bytes = piece.map_or(ready.message.bytes, |it| it.1);
         self.end += cx.net.on_wire(bytes);
         self.posted += 1;
-        self.has_pieces = piece.is_some() | (self.has_pieces & !self.messages.is_empty());
-        self.has_others = piece.is_none() | (self.has_others & !self.messages.is_empty());
+        if self.messages.is_empty() {
+            self.kinds = Kinds::default();
+        }
+        self.kinds.add(ready, piece.is_some());
         let others = (self.messages.len() - self.sending as usize).min(254) as u8;
         self.most_waiting = match self.messages.back() {
             _ if others == 0 => 1,

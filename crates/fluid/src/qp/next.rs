@@ -1,5 +1,6 @@
-//! What a QP knows of the message that it sends next. Most visits end no message, and so need not look at any.
+//! What a QP knows of its messages, above all of the one that it sends next. Most visits end no message, and so need not look at any.
 
+use fabric_model::workload::ReadyMessage;
 use serde::{Deserialize, Serialize};
 
 use super::Qp;
@@ -20,7 +21,44 @@ impl Next {
     pub const NONE: Self = Self { sends_from: NEVER, end: 0, window: f64::INFINITY };
 }
 
+/// The kinds of messages that a QP has had since it was last empty. There is usually only one.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Kinds(u8);
+
+impl Kinds {
+    const PIECE: u8 = 1;
+    const WHOLE: u8 = 2;
+    const OF_NCCL: u8 = 4;
+    const NOT_OF_NCCL: u8 = 8;
+
+    #[inline]
+    pub fn add(&mut self, ready: &ReadyMessage, is_piece: bool) {
+        self.0 |= if is_piece { Self::PIECE } else { Self::WHOLE };
+        self.0 |= if ready.is_of_nccl() { Self::OF_NCCL } else { Self::NOT_OF_NCCL };
+    }
+
+    #[inline]
+    fn has(self, kind: u8) -> bool {
+        self.0 & kind != 0
+    }
+}
+
 impl Qp {
+    /// Returns whether the oldest message that has not arrived is a piece of a joined unit.
+    #[inline]
+    pub(super) fn carries_piece(&self) -> bool {
+        self.kinds.has(Kinds::PIECE)
+            && (!self.kinds.has(Kinds::WHOLE)
+                || self.messages[self.arriving as usize].join.is_some())
+    }
+
+    /// Returns whether the last message is not NCCL's. There must be one.
+    #[inline]
+    pub(super) fn ends_without_nccl(&self) -> bool {
+        let is_last_so = || self.messages.back().is_some_and(|it| !it.ready.is_of_nccl());
+        self.kinds.has(Kinds::NOT_OF_NCCL) && (!self.kinds.has(Kinds::OF_NCCL) || is_last_so())
+    }
+
     #[inline]
     pub(super) fn look_up_next(&self) -> Next {
         let Some(message) = self.messages.get(self.sending as usize) else { return Next::NONE };

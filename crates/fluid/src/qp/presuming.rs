@@ -17,7 +17,8 @@ impl Qp {
         if self.reads_acks {
             return None;
         }
-        let was_clear = !self.meets_congestion & (self.queueing == 0.0) & self.transit.is_even();
+        let was_clear =
+            !self.meets_congestion & (self.queueing == 0.0) & self.transit.looks_clear();
         let is_plain = self.recovery.is_none()
             & self.credit.is_none()
             & (self.corruption == 0.0)

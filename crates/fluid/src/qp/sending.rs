@@ -196,10 +196,10 @@ impl Qp {
     /// [bursts](crate::bursts). NCCL's slices do not, because clear-to-sends space them out.
     #[inline]
     pub(super) fn is_burst(&self, cx: &Context<'_>) -> bool {
-        self.end - self.arrived == self.sent_in_step
+        self.ends_without_nccl()
+            && self.end - self.arrived == self.sent_in_step
             && self.sent_in_step > 0
             && self.sent_until <= cx.step.until
-            && self.messages.back().is_some_and(|it| !it.ready.is_of_nccl())
     }
 
     /// Tells the links of the route what to expect in this step. The QP's lane stands for so many QPs `in_lane`.
@@ -214,11 +214,7 @@ impl Qp {
                 &cx.step,
             );
         }
-        if cx.net.fabric.needs.telemetry
-            && sent > 0
-            && self.has_pieces
-            && (!self.has_others || self.messages[self.arriving as usize].join.is_some())
-        {
+        if cx.net.fabric.needs.telemetry && sent > 0 && self.carries_piece() {
             let steps = round.map_or(self.stride.into(), |it| cx.step.left_of(it));
             cx.offer_pieces(&route[1..], Pieces::new(sent, steps, in_lane));
         }

@@ -146,10 +146,13 @@ impl Transit {
         route[1..].iter().for_each(|&link| cx.offer(link, class, Span::STEP, sent));
     }
 
-    /// Returns whether no queue holds bytes, and all links have been offered those that the NIC has sent.
+    /// Returns whether all links have been offered the bytes that the NIC has sent, no queue holds others, and none was
+    /// congested when the QP last looked.
     #[inline]
-    pub fn is_even(&self) -> bool {
-        (self.held == 0) & (self.is_for_round | !self.is_uneven)
+    pub fn looks_clear(&self) -> bool {
+        (self.held == 0)
+            & (self.is_for_round | !self.is_uneven)
+            & self.congested.union(self.congested_for_acks).is_empty()
     }
 
     /// Offers the links of `route` the bytes that the NIC has `sent` for the rest of a `round`.
