@@ -50,11 +50,11 @@ pub(crate) fn run(
 ) -> Result<Summary, Error> {
     let Simulation { experiment, control, .. } = *simulation;
     // If the fluid model fails, so does the pass, which reports that.
-    let has_several_spans = || {
-        catching_panics(|| Ok(pass::has_several_spans(experiment, budget, &cores, control)))
+    let may_have_spans = || {
+        catching_panics(|| Ok(pass::may_have_spans(experiment, budget, &cores, control)))
             .unwrap_or(true)
     };
-    if !simulation.has_begun_exact_run() && has_several_spans() {
+    if !simulation.has_begun_exact_run() && may_have_spans() {
         match in_spans(simulation, budget, cores, &mut output)? {
             Some(summary) => {
                 let stands = |run: Run| {

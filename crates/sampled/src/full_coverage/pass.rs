@@ -45,7 +45,7 @@ const MAX_GRAINS_PER_SLOT: u64 = 5;
 
 /// Why the pass has ended early.
 pub(super) enum Stop {
-    /// See [`Outcome::Diverged`].
+    /// See [`Outcome::Diverged`]. A run that ends within its first span becomes a packet run in the same way.
     Diverged,
     Failed(Error),
 }
@@ -165,13 +165,17 @@ impl<'a> Cutter<'a> {
     }
 }
 
-/// Returns whether the fluid model reaches a seam. If the run has a time limit, it must also end before that.
-pub(super) fn has_several_spans(
+/// Returns false if the run has a time limit, and the fluid model does not both reach a seam and end before that. Spans would be
+/// in vain then.
+pub(super) fn may_have_spans(
     experiment: &Experiment,
     budget: Budget,
     cores: &CoreShare,
     control: &RunControl<'_>,
 ) -> bool {
+    if experiment.fabric.settings.stop_time() == Time::NEVER {
+        return true;
+    }
     // The pass reports a refusal or a cancellation.
     let Ok(fluid) = Fluid::new(experiment) else { return true };
     let (mut cutter, mut has_seam) = (Cutter::new(experiment, fluid, budget), false);
@@ -180,9 +184,7 @@ pub(super) fn has_several_spans(
         if cutter.has_stalled {
             return false;
         }
-        if (has_seam && cutter.stop_time == Time::NEVER)
-            || control.should_stop.load(Ordering::Relaxed)
-        {
+        if control.should_stop.load(Ordering::Relaxed) {
             return true;
         }
     }
@@ -236,7 +238,8 @@ impl<'scope, 'a> SpanPass<'scope, 'a> {
         }
         let is_failure =
             |it: &Record| matches!(it.event, Event::Ended { ending: Ending::Failed, .. });
-        if cutter.has_stalled || records.iter().any(is_failure) {
+        let is_only_span = cutter.has_ended() && self.open.at == Time::ZERO;
+        if cutter.has_stalled || is_only_span || records.iter().any(is_failure) {
             self.stop = Some(Stop::Diverged);
         } else if is_at_seam || cutter.has_ended() {
             let next = is_at_seam.then(|| Start {
