@@ -3,7 +3,7 @@
 //! It builds several times sooner than the command, so it suits timing and profiling the packet engine:
 //!
 //! ```sh
-//! export _RJEM_MALLOC_CONF=thp:always,narenas:8    # as the command has it
+//! export _RJEM_MALLOC_CONF=thp:always,narenas:1,oversize_threshold:0,bin_shards:1-14336:8    # as the command has it
 //! cargo run --release -p fabric-engine --example simulate -- SCENARIO SCHEME THREADS [KEY=VALUE...]
 //! ```
 

@@ -3,7 +3,7 @@
 //! It builds several times sooner than the command, so it suits timing and profiling:
 //!
 //! ```sh
-//! export _RJEM_MALLOC_CONF=thp:always,narenas:8,dirty_decay_ms:-1    # keeps huge pages whole, as the command does
+//! export _RJEM_MALLOC_CONF=thp:always,narenas:1,oversize_threshold:0,bin_shards:1-14336:8,dirty_decay_ms:-1    # keeps huge pages whole, as the command does
 //! cargo run --release -p fabric-fluid --example pass -- SCENARIO SCHEME THREADS [KEY=VALUE...]
 //! ```
 

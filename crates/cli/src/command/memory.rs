@@ -3,18 +3,19 @@
 //! A large fabric touches more small pages in one window than a core can remember the addresses
 //! of. See `journal/035-allocator-and-builds.md`.
 
-use std::ffi::{CStr, CString};
+use std::ffi::CStr;
 use std::ptr::null_mut;
 use std::time::Duration;
 
-/// Each arena keeps huge pages of its own, so there are few.
-pub const MALLOC_CONF: &CStr = c"thp:always,narenas:8";
-const ARENAS: usize = 8;
+/// What an arena has freed serves only its own threads, and windows come and go on any. So there is one, which also has the
+/// largest allocations. Threads share its small sizes in eight groups, each with its own locks. See journal 2051.
+pub const MALLOC_CONF: &CStr = c"thp:always,narenas:1,oversize_threshold:0,bin_shards:1-14336:8";
 
-/// For how many milliseconds a run keeps small pieces of memory that it has freed. jemalloc gives them back bit by bit
-/// throughout that time, so it must be far longer than any run. If it were endless, large pieces would be kept too.
+/// For how many milliseconds a run keeps the memory that it has freed. jemalloc gives that back bit by bit
+/// throughout that time, so it must be far longer than any run.
 const KEEPING_MILLIS: isize = 2_000_000_000;
-const LOOK_INTERVAL: Duration = Duration::from_millis(250);
+const LARGE_BYTES: isize = 8 << 20;
+const LOOK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Gives the command's allocator to the program in which it is expanded. The library's other users
 /// choose their own.
@@ -54,7 +55,7 @@ pub fn configure_children(pages: Pages) {
             Pages::Huge => std::env::remove_var(OVERRIDE),
             Pages::Small => std::env::set_var(OVERRIDE, "thp:default"),
             Pages::SmallAndShared => {
-                std::env::set_var(OVERRIDE, "thp:default,narenas:1,tcache:false")
+                std::env::set_var(OVERRIDE, "thp:default,bin_shards:1-14336:1,tcache:false")
             }
         }
     }
@@ -79,34 +80,30 @@ pub fn spare_address_space() {
 /// After some minutes most of a run would be on small pages. See `journal/1341-the-memory-of-estimates.md`.
 pub fn keep_huge_pages_whole() {
     let watch = || {
-        for arena in (0..ARENAS).cycle() {
+        loop {
             std::thread::sleep(LOOK_INTERVAL);
             if fabric_engine::is_memory_short() {
-                purge(arena);
+                release_freed_now();
             }
         }
     };
     if std::thread::Builder::new().spawn(watch).is_ok() {
-        // The first is for the arenas that no thread has used yet.
-        let of_each = (0..ARENAS).map(|arena| format!("arena.{arena}"));
-        for name in ["arenas".to_owned()].into_iter().chain(of_each) {
-            control(&format!("{name}.dirty_decay_ms"), Some(KEEPING_MILLIS));
-        }
+        control(c"arena.0.dirty_decay_ms", Some(KEEPING_MILLIS));
     }
+}
+
+/// Has the allocator give large pieces back as soon as they are freed, for a command that may then be idle for long.
+pub fn release_large_pieces_at_once() {
+    control(c"arena.0.oversize_threshold", Some(LARGE_BYTES));
 }
 
 /// Gives the system back all that has been freed.
 pub fn release_freed_now() {
-    (0..ARENAS).for_each(purge);
-}
-
-fn purge(arena: usize) {
-    control(&format!("arena.{arena}.purge"), None);
+    control(c"arena.0.purge", None);
 }
 
 /// Gives jemalloc the order of this `name`, or gives that setting a new `value`.
-fn control(name: &str, mut value: Option<isize>) {
-    let name = CString::new(name).expect("it holds no NUL");
+fn control(name: &CStr, mut value: Option<isize>) {
     let (new, size) =
         value.as_mut().map_or((null_mut(), 0), |it| (&raw mut *it, size_of::<isize>()));
     #[expect(unsafe_code, reason = "no crate has a safe way to give these orders")]
@@ -121,5 +118,5 @@ fn control(name: &str, mut value: Option<isize>) {
 /// What a simulation frees is in pieces too small for a report's tables. Without this the report
 /// would take its memory on top.
 pub fn release_freed() {
-    (0..ARENAS).for_each(|arena| rayon::spawn(move || purge(arena)));
+    rayon::spawn(release_freed_now);
 }

@@ -70,6 +70,8 @@ pub fn execute() -> Exit {
     memory_guard::start_for(&command);
     if matches!(command, Command::Run(_)) {
         memory::keep_huge_pages_whole();
+    } else {
+        memory::release_large_pieces_at_once();
     }
     let outcome = match command {
         Command::Init(args) => init::init(&args),

@@ -17,9 +17,9 @@ use crate::Hash;
 use crate::error::{At, Result};
 use crate::process::own_command;
 
-/// The allocator's usual settings are a fifth faster, but its arenas and huge pages keep much that has been freed.
+/// The allocator's usual settings are a fifth faster, but its huge pages keep much that has been freed.
 const FRUGAL_ALLOCATOR: (&str, &str) =
-    ("_RJEM_MALLOC_CONF", "thp:default,narenas:1,dirty_decay_ms:0");
+    ("_RJEM_MALLOC_CONF", "thp:default,bin_shards:1-14336:1,dirty_decay_ms:0");
 
 /// A process that has been given a task. It is killed when this is dropped.
 pub(super) struct TaskProcess {
