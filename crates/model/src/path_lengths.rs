@@ -147,6 +147,27 @@ impl LeafDistances {
         topology.ports_towards(src, dst).filter_map(from_port).reduce(combine)
     }
 
+    /// Returns what gives, for a host, a length that none of its paths [to another host](Self::between) exceeds.
+    pub fn bounds(
+        &self,
+        topology: &Topology,
+        length_of: impl Fn(LinkProperties) -> PathLength,
+    ) -> impl Fn(NodeId) -> PathLength {
+        fn union(lengths: impl Iterator<Item = PathLength>) -> PathLength {
+            lengths.fold(PathLength::default(), PathLength::union)
+        }
+        let of_classes =
+            Vec::from_iter(self.rows.iter().map(|row| union(row.iter().map(|it| it.1))));
+        let links = topology.hosts().flat_map(|host| topology.ports(host));
+        let last = union(links.map(|it| length_of(it.cable)));
+        move |src| {
+            union(topology.ports(src).iter().map(|first| {
+                let middle = of_classes.get(self.class_of(first.peer) as usize).copied();
+                length_of(first.cable).then(middle.unwrap_or_default()).then(last)
+            }))
+        }
+    }
+
     fn between_leaves(&self, a: NodeId, b: NodeId) -> Option<PathLength> {
         if a == b {
             return Some(PathLength::default());
@@ -254,6 +275,9 @@ mod tests {
                 for dst in topology.hosts().filter(|&dst| dst != src) {
                     let found = distances.between((src, dst), false, &topology, length_of);
                     assert_eq!(found, by_routing(src, dst, &topology), "{src}-{dst}, seed {seed}");
+                    let bound = distances.bounds(&topology, length_of)(src);
+                    let over_all_ports = distances.between((src, dst), true, &topology, length_of);
+                    assert_eq!(over_all_ports.unwrap_or_default().union(bound), bound);
                 }
             }
         }

@@ -34,6 +34,9 @@ pub(crate) struct RoundTrips<'a> {
     pub frames: (Bytes, Bytes),
 }
 
+/// The distances between leaves, with their [bounds](LeafDistances::bounds).
+type Search<'a> = (&'a LeafDistances, &'a dyn Fn(NodeId) -> PathLength);
+
 impl RoundTrips<'_> {
     /// Searches the fabric, for the methods that take its result.
     pub fn leaf_distances(self, cache: &PathCache) -> LeafDistances {
@@ -59,9 +62,10 @@ impl RoundTrips<'_> {
     pub fn used_by(self, traffic: &Traffic, distances: Option<&LeafDistances>) -> PathLength {
         let Some(distances) = distances else { return self.of_fabric() };
         let hosts = self.hosts_of_flows(traffic);
-        let among_flows = self.among(&hosts, &hosts, distances);
-        let of_loads = traffic.loads.iter().filter_map(|load| self.of_load(load, distances));
-        let mut used = of_loads.reduce(PathLength::union);
+        let search = (distances, &distances.bounds(self.topology, |it| self.length_of(it)) as _);
+        let among_flows = self.among((&hosts, &hosts), None, search);
+        let mut used =
+            traffic.loads.iter().fold(None, |used, load| self.with_load(used, load, search));
         for flow in traffic.flows.iter() {
             // There may be millions of flows, and usually one of the first is as long as any can be.
             if among_flows.is_none_or(|most| used.is_some_and(|it| it.union(most) == it)) {
@@ -83,7 +87,8 @@ impl RoundTrips<'_> {
     /// Returns the length of the paths between any two hosts.
     pub fn of_all_hosts(self, distances: &LeafDistances) -> PathLength {
         let hosts = Vec::from_iter(self.topology.hosts());
-        self.among(&hosts, &hosts, distances).unwrap_or_else(|| self.of_fabric())
+        let bounds = distances.bounds(self.topology, |it| self.length_of(it));
+        self.among((&hosts, &hosts), None, (distances, &bounds)).unwrap_or_else(|| self.of_fabric())
     }
 
     /// Returns the longest round trip of the fabric, with its longest link and any loss, whether or not
@@ -107,26 +112,48 @@ impl RoundTrips<'_> {
         self.topology.hosts().filter(|host| takes_part[host.index()]).collect()
     }
 
-    fn of_load(self, load: &Load, distances: &LeafDistances) -> Option<PathLength> {
+    /// Returns the union of the paths of a `load` with those that are `known`.
+    fn with_load(
+        self,
+        known: Option<PathLength>,
+        load: &Load,
+        search: Search<'_>,
+    ) -> Option<PathLength> {
         let hosts = &load.hosts[..];
         match &load.kind {
             LoadKind::Background(plan) if plan.in_pairs => (hosts.chunks_exact(2))
-                .filter_map(|pair| self.used_between((pair[0], pair[1]), distances))
+                .filter_map(|pair| self.used_between((pair[0], pair[1]), search.0))
+                .chain(known)
                 .reduce(PathLength::union),
-            _ => self.among(hosts, &load.receivers(), distances),
+            _ => self.among((hosts, &load.receivers()), known, search),
         }
     }
 
-    /// Returns the length of the paths from any of the `senders` to any of the `receivers`.
+    /// Returns the length of the paths from any of the `senders` to any of the `receivers`, together with those that are `known`.
     fn among(
         self,
-        senders: &[NodeId],
-        receivers: &[NodeId],
-        distances: &LeafDistances,
+        (senders, receivers): (&[NodeId], &[NodeId]),
+        mut known: Option<PathLength>,
+        (distances, bound_of): Search<'_>,
     ) -> Option<PathLength> {
         let [senders, receivers] = [senders, receivers].map(|it| self.furthest(it, distances));
-        let pairs = senders.iter().flat_map(|&src| receivers.iter().map(move |&dst| (src, dst)));
-        pairs.filter_map(|pair| self.used_between(pair, distances)).reduce(PathLength::union)
+        for src in senders {
+            // Cables of many lengths leave a hall a million pairs, and usually one of the first senders is as far as any.
+            let cannot_add =
+                |all: PathLength| self.exits(&src).iter().all(|&it| all.union(bound_of(it)) == all);
+            if !known.is_some_and(cannot_add) {
+                let own =
+                    receivers.iter().filter_map(|&dst| self.used_between((src, dst), distances));
+                known = own.chain(known).reduce(PathLength::union);
+            }
+        }
+        known
+    }
+
+    /// Returns the hosts by which the data of `src` can enter the network.
+    fn exits<'s>(&'s self, src: &'s NodeId) -> &'s [NodeId] {
+        let domain = self.topology.domain_of(*src);
+        domain.map_or(std::slice::from_ref(src), |it| self.topology.hosts_of_domain(it))
     }
 
     /// Returns a few of these `hosts`, which are as far from any other host as all of them are.
@@ -169,10 +196,7 @@ impl RoundTrips<'_> {
             return None;
         }
         self.between((src, dst), distances).or_else(|| {
-            let alone = [src];
-            let exits =
-                topology.domain_of(src).map_or(&alone[..], |it| topology.hosts_of_domain(it));
-            let entry = nic_of(dst, topology);
+            let (exits, entry) = (self.exits(&src), nic_of(dst, topology));
             let relayed = exits.iter().filter_map(|&exit| self.between((exit, entry), distances));
             relayed.reduce(PathLength::union)
         })
