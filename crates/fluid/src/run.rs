@@ -356,7 +356,7 @@ impl<'a> Fluid<'a> {
         snapshot.complete(are_needed, &self.net)
     }
 
-    /// Does as [`Self::snapshot`], but leaves out the QPs that have no message.
+    /// Does as [`Self::snapshot`], but leaves out the workloads and the QPs that have no message.
     pub fn snapshot_of_busy_qps(&self) -> HandOver {
         snapshot::take(&self.state.domains, self.state.now, &self.net, false)
     }

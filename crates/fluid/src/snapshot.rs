@@ -1,9 +1,10 @@
 //! The state of the hosts, in the form in which the packet engine takes it over.
 
+use fabric_model::WorkloadRunner;
 use fabric_model::hand_over::{HandOver, HostState, QpState, UnderWay};
 use fabric_model::ids::{NodeId, QpId};
 use fabric_model::units::{Bytes, Time};
-use fabric_model::workload::ReadyMessage;
+use fabric_model::workload::{ReadyMessage, Workload};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::clock::{NEVER, Picos, picos, time};
@@ -56,20 +57,19 @@ impl Snapshot {
     }
 }
 
-/// Returns the hosts, without the QPs that sleep. Others that have no message are left out too, unless it `keeps_idle_qps`.
-pub(crate) fn take(
-    domains: &[Domain],
-    now: Picos,
-    net: &Network<'_>,
-    keeps_idle_qps: bool,
-) -> HandOver {
+/// Returns the hosts, without the QPs that sleep. Others that have no message are left out too, and so are the workloads,
+/// unless it `is_whole`.
+pub(crate) fn take(domains: &[Domain], now: Picos, net: &Network<'_>, is_whole: bool) -> HandOver {
     let mut hosts = Vec::from_iter(domains.iter().flat_map(|domain| &domain.hosts));
     hosts.sort_by_key(|host| host.runner.host());
     let deliveries = || hosts.iter().flat_map(|host| host.deliveries.iter());
     let mut arriving = Arriving::from_iter(deliveries().map(|it| (it.src, it.qp, it.sequence)));
     let mut states = Vec::from_iter(hosts.iter().map(|host| HostState {
-        runner: host.runner.clone(),
-        qps: qps_of(&host.nic, keeps_idle_qps, &mut arriving, now, net),
+        runner: match is_whole {
+            true => host.runner.clone(),
+            false => WorkloadRunner::new(net.fabric, host.runner.host(), Workload::default()),
+        },
+        qps: qps_of(&host.nic, is_whole, &mut arriving, now, net),
         clear_to_sends: Vec::new(),
     }));
     // The deliveries that no QP has claimed are those of clear-to-sends.

@@ -108,7 +108,8 @@ mod tests {
         let (fabric, mut fluid) = (&experiment.fabric, Fluid::new(&experiment).unwrap());
         let mut states = (1..400).map(|step| {
             fluid.advance(Time::ZERO + Duration::from_micros(5 * step), 1, &mut Vec::new());
-            let mut state = fluid.snapshot_of_busy_qps();
+            let mut state = fluid.snapshot();
+            state.hosts.iter_mut().for_each(|it| it.qps.retain(|qp| !qp.messages.is_empty()));
             state.split_units(fabric);
             state
         });
