@@ -142,8 +142,6 @@ impl MemoryNeeds {
             Engine::Sampled => fluid + points + window_bytes,
         };
         let node_bytes = if engine == Engine::Packet { own } else { 0.0 };
-        // The tables are read only once the fluid model has ended, and take its place.
-        let tables = if engine == Engine::Packet { tables } else { (tables - fluid).max(0.0) };
         let bytes = BASE_BYTES + all_ports + tables + paths + of_load + own;
         let has_windows = engine == Engine::Sampled;
         let optional_bytes = tables + if has_windows { points } else { 0.0 };
