@@ -4,7 +4,9 @@
 //! So one thread makes all additions to a link, and needs no atomic operation. It also makes them in a short loop, in
 //! which their cache misses overlap.
 
-use crate::board::{LinkId, Sum};
+use fabric_model::prefetch_to_write;
+
+use crate::board::LinkId;
 use crate::context::Context;
 use crate::meter::Span;
 use crate::random_queue::Pieces;
@@ -24,6 +26,7 @@ pub(crate) struct Batches {
 pub(crate) struct Batch {
     pub offers: Vec<Offer>,
     pub changes: Vec<Change>,
+    pub charges: Vec<Charge>,
     pub ingresses: Vec<Ingress>,
     pub pieces: Vec<(LinkId, Pieces)>,
 }
@@ -37,13 +40,22 @@ pub(crate) struct Offer {
     pub bytes: u64,
 }
 
-/// Settle: an addition to a number of a queue. An amount that wraps is subtracted.
+/// Settle: what a QP adds to the [numbers](crate::board::QueueCell) of these names, for one queue.
 #[derive(Clone, Copy)]
 pub(crate) struct Change {
     pub link: LinkId,
     pub class: u8,
-    pub sum: Sum,
-    pub amount: u64,
+    pub holders: i8,
+    pub joined: u64,
+    pub uncharged: i64,
+}
+
+/// Settle: how many more bytes that have crossed a link wait at its far end.
+#[derive(Clone, Copy)]
+pub(crate) struct Charge {
+    pub link: LinkId,
+    pub class: u8,
+    pub bytes: i64,
 }
 
 /// Send: a link whose bytes wait at its far end, and which is to be compared with its pause threshold.
@@ -63,6 +75,18 @@ pub(crate) fn shard_of(link: LinkId, shards: usize) -> usize {
     ((u64::from((link / 16).wrapping_mul(0x9E37_79B9)) * shards as u64) >> 32) as usize
 }
 
+/// A list's memory is taken back from the core that has last read it, so many bytes in advance.
+const AHEAD: usize = 256;
+
+/// Adds an `item` to a `list` if it `is_needed`. A branch on that would be unpredictable.
+#[inline(always)]
+fn push_if<T>(is_needed: bool, item: T, list: &mut Vec<T>) {
+    let len = list.len();
+    prefetch_to_write(list, len + AHEAD / size_of::<T>());
+    list.push(item);
+    list.truncate(len + usize::from(is_needed));
+}
+
 impl Batches {
     pub fn new(shards: usize) -> Self {
         Self { by_shard: (0..shards).map(|_| Batch::default()).collect(), is_used: false }
@@ -71,9 +95,10 @@ impl Batches {
     /// Lets a task add to the lists. The first of a phase empties them.
     pub fn begin(&mut self) {
         if !std::mem::replace(&mut self.is_used, true) {
-            for Batch { offers, changes, ingresses, pieces } in &mut self.by_shard {
+            for Batch { offers, changes, charges, ingresses, pieces } in &mut self.by_shard {
                 offers.clear();
                 changes.clear();
+                charges.clear();
                 ingresses.clear();
                 pieces.clear();
             }
@@ -104,30 +129,30 @@ impl Context<'_> {
     /// Offers `bytes` to any later `link` of a route, likewise.
     #[inline]
     pub fn offer(&mut self, link: LinkId, class: u8, span: Span, bytes: u64) {
-        let offers = &mut self.batches.of(link).offers;
-        let len = offers.len();
-        offers.push(Offer { link, class, span, bytes });
-        // A branch on the bytes would be unpredictable.
-        offers.truncate(len + usize::from(bytes > 0));
+        push_if(bytes > 0, Offer { link, class, span, bytes }, &mut self.batches.of(link).offers);
     }
 
     /// Counts the `pieces` of one QP in the random queues of these `links`.
     #[inline]
     pub fn offer_pieces(&mut self, links: &[LinkId], pieces: Pieces) {
-        links.iter().for_each(|&link| self.batches.of(link).pieces.push((link, pieces)));
+        links
+            .iter()
+            .for_each(|&link| push_if(true, (link, pieces), &mut self.batches.of(link).pieces));
     }
 
     #[inline]
     pub fn check(&mut self, ingress: Ingress) {
-        self.batches.of(ingress.link).ingresses.push(ingress);
+        push_if(true, ingress, &mut self.batches.of(ingress.link).ingresses);
     }
 
-    /// Adds an `amount` to a `sum` of the queue of this `link` and `class`.
     #[inline]
-    pub fn change(&mut self, (link, class): (LinkId, u8), sum: Sum, amount: u64) {
-        let changes = &mut self.batches.of(link).changes;
-        let len = changes.len();
-        changes.push(Change { link, class, sum, amount });
-        changes.truncate(len + usize::from(amount != 0));
+    pub fn change(&mut self, change: Change) {
+        let is_needed = (change.holders != 0) | (change.joined != 0) | (change.uncharged != 0);
+        push_if(is_needed, change, &mut self.batches.of(change.link).changes);
+    }
+
+    #[inline]
+    pub fn charge(&mut self, charge: Charge) {
+        push_if(charge.bytes != 0, charge, &mut self.batches.of(charge.link).charges);
     }
 }

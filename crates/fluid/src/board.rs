@@ -31,10 +31,9 @@ pub(crate) struct Board {
     pub links: Vec<LinkCell>,
     /// The queues of the first class by link, then those of the second, and so on.
     queues: Vec<QueueCell>,
-    /// Serve: whether each link has a backlog or a pause. If not, its queues' figures mean nothing.
+    /// Serve: whether each link has a backlog or a pause. If so, it is served in the next step. If not, its queues'
+    /// figures mean nothing.
     pub is_congested: Flags,
-    /// Count and serve: whether each link is served.
-    pub is_listed: Flags,
     /// Count: whether the bytes of two more steps may cause a pause, for each of the `queues` about which a QP has asked.
     is_near_xoff: Flags,
     /// Close: whether QPs have moved more across each link than it has counted, since its rate was last checked.
@@ -75,7 +74,7 @@ pub(crate) struct LinkCell {
     pub capacity: u64,
     /// The link of the other direction.
     pub reverse: LinkId,
-    /// Serve: the low bits of the last step in which the link was served.
+    /// Count and serve: the low bits of the last step in which the link was served.
     pub served_step: ShortCount,
     /// Count: the queue that is too short for the link to be served.
     pub random_queue: RandomQueue,
@@ -159,27 +158,6 @@ const _: () = assert!(offset_of!(QueueCell, joined) == 64);
 const _: () = assert!(offset_of!(QueueCell, totals.paused) == 128);
 const _: () = assert!(size_of::<QueueCell>() == 320);
 
-/// Names a number of a [`QueueCell`] to which QPs add when they settle.
-#[derive(Debug, Clone, Copy)]
-pub(crate) enum Sum {
-    Joined,
-    Uncharged,
-    Holders,
-    Charged,
-}
-
-impl QueueCell {
-    #[inline]
-    pub fn sum(&self, sum: Sum) -> &Count {
-        match sum {
-            Sum::Joined => &self.joined,
-            Sum::Uncharged => &self.uncharged,
-            Sum::Holders => &self.holders,
-            Sum::Charged => &self.charged,
-        }
-    }
-}
-
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[repr(C)]
 pub(crate) struct QueueTotals {
@@ -203,7 +181,6 @@ impl Board {
             links: vec![LinkCell::default(); links],
             queues: vec![QueueCell::default(); links * classes],
             is_congested: Flags::new(links),
-            is_listed: Flags::new(links),
             is_near_xoff: Flags::new(links * classes),
             has_uncharged: Flags::new(links),
             starting: vec![Stamped::default(); links],
@@ -224,7 +201,6 @@ impl Board {
     pub fn has_size(&self, links: usize, classes: usize, pools: usize) -> bool {
         [self.links.len(), self.queues.len(), self.pools.len()] == [links, links * classes, pools]
             && self.is_congested.has_size(links)
-            && self.is_listed.has_size(links)
             && self.is_near_xoff.has_size(links * classes)
             && self.has_uncharged.has_size(links)
             && [self.asked.len(), self.sharers.len(), self.starting.len()] == [links; 3]

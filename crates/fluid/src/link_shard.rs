@@ -3,8 +3,8 @@
 
 use fabric_model::{prefetch, prefetch_to_write};
 
-use crate::batches::{Batch, Batches, Change, Ingress, Offer};
-use crate::board::{Board, LinkId, Sum};
+use crate::batches::{Batch, Batches, Change, Charge, Ingress, Offer};
+use crate::board::{Board, LinkId};
 use crate::clock::Step;
 use crate::context::Context;
 use crate::queue::BusyLink;
@@ -45,10 +45,12 @@ fn for_each<T: Copy>(items: &[T], prefetch: impl Fn(T), mut act: impl FnMut(T)) 
     items[later.len()..].iter().for_each(|&it| act(it));
 }
 
-/// Makes sure that a `link` is served.
+/// Makes sure that a `link` is served in this `step`.
 #[inline]
-fn list(link: LinkId, listed: &mut Vec<LinkId>, board: &Board) {
-    if board.is_listed.change_to(link, true) {
+fn list(link: LinkId, listed: &mut Vec<LinkId>, step: &Step, board: &Board) {
+    let cell = board.link(link);
+    if !board.is_congested.get(link) && !cell.was_served(step) {
+        cell.served_step.set(step.number as u32);
         listed.push(link);
     }
 }
@@ -73,7 +75,7 @@ impl<'a> LinkShard<'a> {
 
     #[inline(never)]
     fn count_offers(batch: &Batch, step: &Step, listed: &mut Vec<LinkId>, board: &Board) {
-        let (cells, is_listed) = (&board.links[..], board.is_listed.reader());
+        let (cells, is_congested) = (&board.links[..], board.is_congested.reader());
         let prefetch = |link: LinkId| prefetch(&cells[link as usize]);
         let add = |Offer { link, class, span, bytes }| {
             if class > 0 {
@@ -84,8 +86,8 @@ impl<'a> LinkShard<'a> {
             // Each QP rounds its bytes, so a few too many do not count.
             let is_overloaded = cell.load.in_step(step) > cell.capacity + cell.capacity / 1024;
             // Many offers go to busy links, so a branch on the load alone would be unpredictable.
-            if is_overloaded & !is_listed(link) {
-                list(link, listed, board);
+            if is_overloaded & !is_congested(link) {
+                list(link, listed, step, board);
             }
         };
         for_each(&batch.offers, |it| prefetch(it.link), add);
@@ -112,7 +114,7 @@ impl<'a> LinkShard<'a> {
                 queue.forced_step.set(cx.step.number);
             }
             if is_forced || (is_near && may_pause && is_above(0)) {
-                list(id, listed, board);
+                list(id, listed, &cx.step, board);
             }
         };
         for_each(&batch.ingresses, prefetch, check);
@@ -139,17 +141,22 @@ impl<'a> LinkShard<'a> {
     pub fn close(&mut self, batches: &[&Batches]) {
         let board = self.cx.board;
         let has_uncharged = board.has_uncharged.reader();
-        let count = |it: Change| board.queue(it.link, it.class).sum(it.sum);
-        let prefetch = |it: Change| prefetch(&board.queue(it.link, it.class).joined);
-        let add = |change: Change| {
-            count(change).add_alone(change.amount);
-            let is_uncharged = matches!(change.sum, Sum::Uncharged) & (change.amount as i64 > 0);
-            if is_uncharged & !has_uncharged(change.link) {
-                board.has_uncharged.change_to(change.link, true);
+        let counts = |link, class| prefetch(&board.queue(link, class).joined);
+        let add = |Change { link, class, holders, joined, uncharged }| {
+            let queue = board.queue(link, class);
+            queue.joined.add_alone(joined);
+            queue.holders.add_alone(i64::from(holders) as u64);
+            queue.uncharged.add_alone(uncharged as u64);
+            if (uncharged > 0) & !has_uncharged(link) {
+                board.has_uncharged.change_to(link, true);
             }
         };
+        let charge = |Charge { link, class, bytes }| {
+            board.queue(link, class).charged.add_alone(bytes as u64)
+        };
         for batch in batches.iter().map(|it| it.for_shard(self.number)) {
-            for_each(&batch.changes, prefetch, add);
+            for_each(&batch.changes, |it| counts(it.link, it.class), add);
+            for_each(&batch.charges, |it| counts(it.link, it.class), charge);
         }
         for_each(
             &self.pools,

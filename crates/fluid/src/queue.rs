@@ -136,6 +136,9 @@ impl BusyLink {
                 .for_each(|it| prefetch_lines(cx.board.queue(self.id, it as u8), 0..2));
         }
         prefetch(cx.board.link(cx.board.link(self.id).reverse));
+        let pool = cx.net.link(self.id).pool as usize;
+        prefetch(&cx.board.pools[pool]);
+        prefetch(&cx.board.headrooms[pool]);
         for Queue { batches, .. } in &self.queues {
             [batches.front(), batches.back()].into_iter().flatten().for_each(|it| prefetch(&it.0));
         }
@@ -267,7 +270,6 @@ impl BusyLink {
         change(&cx.board.headrooms[link.peer_pool as usize], &mut self.in_headroom, in_headroom);
         let is_congested = cx.board.is_congested.get(self.id);
         if !is_congested {
-            cx.board.is_listed.change_to(self.id, false);
             for (class, queue) in self.queues.iter_mut().enumerate() {
                 let place = Place::of(self.id, class, cx);
                 place.cell.was_paused.set(false);

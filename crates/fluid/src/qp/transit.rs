@@ -11,8 +11,8 @@ use fabric_model::random::{Random, mix};
 use serde::{Deserialize, Serialize};
 
 use super::backlog::{Backlog, Batch};
-use crate::batches::Ingress;
-use crate::board::{LinkId, PLACES, Position, QueueCell, Sum};
+use crate::batches::{Change, Charge, Ingress};
+use crate::board::{LinkId, PLACES, Position, QueueCell};
 use crate::context::Context;
 use crate::hop_set::HopSet;
 use crate::meter::Span;
@@ -278,7 +278,6 @@ impl Transit {
                     staying -= lost;
                 }
                 if staying > 0 {
-                    cx.change((link, class), Sum::Joined, staying);
                     let batch = Batch::new(hop, cx.step.number, place, staying, earlier_marking);
                     self.backlog.join(&mut batches, batch);
                     joins_full_switch |= queue.may_pause.get();
@@ -287,12 +286,13 @@ impl Transit {
             } else {
                 passage.leave(arriving, released);
             }
-            let growth = staying.wrapping_sub(released.0);
-            self.held = self.held.wrapping_add(growth);
-            cx.change((link, class), Sum::Uncharged, uncharged);
-            cx.change((before, class), Sum::Charged, growth * u64::from(is_lossless));
-            let holders = u64::from(!batches.is_empty()).wrapping_sub(was_held.into());
-            cx.change((link, class), Sum::Holders, holders);
+            let (bytes, uncharged) = (staying.wrapping_sub(released.0) as i64, uncharged as i64);
+            self.held = self.held.wrapping_add_signed(bytes);
+            let holders = i8::from(!batches.is_empty()) - i8::from(was_held);
+            cx.change(Change { link, class, holders, joined: staying, uncharged });
+            if is_lossless {
+                cx.charge(Charge { link: before, class, bytes });
+            }
         }
         self.may_pause |= joins_full_switch & (self.is_near_xoff | !self.is_uneven);
     }
