@@ -260,7 +260,7 @@ impl<'a> Fluid<'a> {
             busy_links.append(&mut shard.links);
             contexts.push(&mut shard.cx);
         }
-        busy_links.sort_by_key(|link| link.id);
+        busy_links.sort_by_cached_key(|link| link.id);
         context::gather_records(&mut contexts, records);
         signals
     }
