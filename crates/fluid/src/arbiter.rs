@@ -68,7 +68,7 @@ impl Sender {
         // Packets take turns, so a message that ends among others is done before their turns. That
         // moves the channels of a ring apart, until they no longer compete.
         let turns = if others == 1 { 1.0 } else { f64::from(others) / 2.0 };
-        qp.send_rest(instant((now - turns * packet_time).max(self.ready_at.midpoint(now)), step));
+        qp.send_rest(instant(most(now - turns * packet_time, (self.ready_at + now) / 2.0), step));
         (self.ready_at, self.left) = match qp.next_to_send() {
             Some((at, left)) => (at.saturating_sub(step.from) as i64 as f64, left as i64 as f64),
             None => (f64::INFINITY, 0.0),
@@ -78,13 +78,18 @@ impl Sender {
 
 #[inline]
 fn instant(offset: f64, step: &Step) -> Picos {
-    step.from.saturating_add_signed(offset as i64)
+    step.from + offset as i64 as u64
 }
 
 /// Does as [`f64::min`] for numbers, in one instruction instead of five.
 #[inline]
 pub(crate) fn least(a: f64, b: f64) -> f64 {
     if b < a { b } else { a }
+}
+
+#[inline]
+fn most(a: f64, b: f64) -> f64 {
+    if b > a { b } else { a }
 }
 
 /// Lets the `senders` of one link send for a step, at `capacity` bytes per picosecond in all.
@@ -183,16 +188,19 @@ fn allot(
     cx: &Context<'_>,
 ) -> Share {
     let (mut demand, mut weight, mut ready) = (0.0, 0.0, 0);
+    let (mut slowest, mut heaviest) = (f64::INFINITY, 0.0);
     for sender in senders.iter_mut() {
         sender.rate = if sender.ready_at <= now { sender.max_rate } else { 0.0 };
-        demand += sender.rate;
-        weight += if sender.rate > 0.0 { sender.weight } else { 0.0 };
-        ready += u32::from(sender.rate > 0.0);
+        if sender.rate > 0.0 {
+            (demand, weight, ready) = (demand + sender.rate, weight + sender.weight, ready + 1);
+            (slowest, heaviest) = (least(slowest, sender.rate), most(heaviest, sender.weight));
+        }
     }
     if demand <= capacity {
         Share::UNLIMITED
     } else if has_one_class {
-        Share { level: capacity / weight, in_turn: ready }.fill(senders.iter(), capacity)
+        let equal = Share { level: capacity / weight, in_turn: ready };
+        if slowest > equal.level * heaviest { equal } else { equal.fill(senders.iter(), capacity) }
     } else {
         Share { in_turn: cut_by_class(senders, capacity, cx), ..Share::UNLIMITED }
     }

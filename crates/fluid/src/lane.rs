@@ -100,7 +100,9 @@ enum Visit {
     /// It has yet to settle.
     Begun,
     /// It has [settled already](Qp::presume), and the entry has its new wait.
-    Presumed { keeps_turn: bool },
+    Presumed,
+    /// It has done so, and should keep its turn.
+    PresumedNearlySent,
 }
 
 /// The slots of the QPs that a step has visited, NIC after NIC.
@@ -421,7 +423,7 @@ impl Lane {
             {
                 entry.wait.sends_at = sends_at.max(self.planned_until);
                 let keeps_turn = (entry.wait.sends_at == 0) & qp.is_nearly_sent(self.in_step);
-                entry.visit = Visit::Presumed { keeps_turn };
+                entry.visit = if keeps_turn { Visit::PresumedNearlySent } else { Visit::Presumed };
                 self.sent_until = self.sent_until.max(qp.sent_until);
                 visited.presumed.push(entry.qp);
             } else {
@@ -448,9 +450,12 @@ impl Lane {
         for index in self.candidates().rev() {
             let entry = &mut self.entries[index];
             match std::mem::take(&mut entry.visit) {
-                Visit::Presumed { keeps_turn } if qps[entry.qp as usize].confirm(cx) => {
+                visit @ (Visit::Presumed | Visit::PresumedNearlySent)
+                    if qps[entry.qp as usize].confirm(cx) =>
+                {
                     is_busy |= entry.wait.sends_at == 0;
-                    keeper = if keeps_turn { Some(entry.qp) } else { keeper };
+                    keeper =
+                        if visit == Visit::PresumedNearlySent { Some(entry.qp) } else { keeper };
                     continue;
                 }
                 Visit::None if !entry.wait.watch.is_reached(self.class, cx, |it| it.head.get()) => {

@@ -44,23 +44,25 @@ pub(crate) struct Flags(Vec<Count>);
 
 impl Flags {
     pub fn new(count: usize) -> Self {
-        Self(vec![Count::default(); count.div_ceil(64)])
+        Self(vec![Count::default(); count.div_ceil(64).next_power_of_two()])
     }
 
     pub fn has_size(&self, count: usize) -> bool {
-        self.0.len() == count.div_ceil(64)
+        self.0.len() == count.div_ceil(64).next_power_of_two()
     }
 
     #[inline]
     pub fn get(&self, index: u32) -> bool {
-        self.reader()(index)
+        self.0[index as usize / 64].get() >> (index % 64) & 1 == 1
     }
 
     /// Returns a function that does as [`Self::get`], and keeps the place of the flags in registers.
     #[inline(always)]
     pub fn reader(&self) -> impl Fn(u32) -> bool {
         let words = &self.0[..];
-        move |index| words[index as usize / 64].get() >> (index % 64) & 1 == 1
+        // The number of words is a power of two, so this mask changes no index. It spares each a check of bounds.
+        let mask = words.len().checked_sub(1).expect("there is a word");
+        move |index| words[(index as usize / 64) & mask].get() >> (index % 64) & 1 == 1
     }
 
     /// Clears all flags, and iterates over the indexes of those that were set. No other thread may be using them.

@@ -177,8 +177,10 @@ impl Qp {
                 switches: switches as u8,
             });
         }
-        if self.arriving < self.sending {
-            self.deliver(passage, ack_wait, completions, cx);
+        while self.arriving < self.sending
+            && self.messages[self.arriving as usize].end <= self.arrived
+        {
+            self.deliver([wait, ahead, ack_wait], completions, cx);
         }
     }
 
@@ -193,73 +195,66 @@ impl Qp {
         }
     }
 
-    /// Delivers the messages that have arrived whole. Their ACKs will spend about `ack_wait` in queues.
-    #[inline]
+    /// Delivers the next message, which has arrived whole. Its last bytes `wait` so long in queues, of which a part is still
+    /// `ahead`, and its ACK will spend about `ack_wait` in them.
+    #[inline(never)]
     fn deliver(
         &mut self,
-        passage: &Passage,
-        ack_wait: Picos,
+        [wait, ahead, ack_wait]: [Picos; 3],
         completions: &mut Completions,
         cx: &mut Context<'_>,
     ) {
-        let (net, step) = (cx.net, cx.step);
-        let [wait, ahead] = [passage.wait, passage.wait_ahead].map(|it| it as i64 as u64);
+        let (net, step, message) = (cx.net, &cx.step, &self.messages[self.arriving as usize]);
         let first_sequence = self.posted - self.messages.len() as u64;
-        while let Some(message) =
-            self.messages.get(self.arriving as usize).filter(|it| it.end <= self.arrived)
-        {
-            let mut left_at = (message.last_byte_at + wait - ahead.min(wait))
-                .min(step.until.max(self.sent_until));
-            if message.last_byte_at + u64::from(message.lateness) + net.step / 2 < step.from {
-                left_at = left_at.max(step.from);
-            }
-            let mut latency =
-                self.route.there(message.last_packet(net)).saturating_sub(message.lag.into());
-            if message.ready.message.bytes.0 > net.payload {
-                latency += self.route.skew as i64 as u64;
-            }
-            if let Some(extra) = message.ready.extra_latencies() {
-                let id = message.ready.message.id;
-                let of_ring = self.ring.mean_round_trip(id, net) as i64 as f32;
-                let own = self.control.path.base_rtt.as_picos() as i64 as f32;
-                latency += (latency as i64 as f32 * of_ring / own * extra) as i64 as u64;
-            }
-            if self.credit.is_some() && message.end == self.end {
-                latency += self.wait_for_unasked_grant(cx);
-            }
-            let at = self.last_delivery.max(left_at + ahead + latency);
-            let message = &mut self.messages[self.arriving as usize];
-            (self.last_delivery, message.last_byte_at) = (at, at);
-            let paused_class = self
-                .ack_class
-                .filter(|&class| ack_wait > 0 && cx.board.has_pauses(&self.route.acks, class));
-            let ack_wait = if paused_class.is_some() { 0 } else { ack_wait };
-            // Unless the end of a slot catches up, the receiver's record may be as late as the end of this step.
-            let earliest = if net.has_acks_within_steps { step.from } else { step.until } + 1000;
-            self.last_ack = self.last_ack.max(at + self.route.back + ack_wait).max(earliest);
-            let (src, sequence) = (self.address.src, first_sequence + u64::from(self.arriving));
-            match message.join {
-                Some(join) => cx.pieces.push(PieceDelivery { at, src, join, slot: self.slot }),
-                None => {
-                    let (posted_at, envelope) = (message.posted_at, message.ready.envelope());
-                    cx.deliveries.push(Delivery {
-                        at,
-                        posted_at,
-                        src,
-                        qp: self.id,
-                        sequence,
-                        envelope,
-                    });
-                }
-            }
-            let completion = Completion::of(message, self.slot, self.last_ack, true);
-            match paused_class {
-                Some(class) => {
-                    completions.add_behind_queues(completion, &self.route.acks, class, cx)
-                }
-                None => completions.add(completion),
-            }
-            self.arriving += 1;
+        let mut left_at =
+            (message.last_byte_at + wait - ahead.min(wait)).min(step.until.max(self.sent_until));
+        if message.last_byte_at + u64::from(message.lateness) + net.step / 2 < step.from {
+            left_at = left_at.max(step.from);
         }
+        let mut latency =
+            self.route.there(message.last_packet(net)).saturating_sub(message.lag.into());
+        if message.ready.message.bytes.0 > net.payload {
+            latency += self.route.skew as i64 as u64;
+        }
+        if let Some(extra) = message.ready.extra_latencies() {
+            let id = message.ready.message.id;
+            let of_ring = self.ring.mean_round_trip(id, net) as i64 as f32;
+            let own = self.control.path.base_rtt.as_picos() as i64 as f32;
+            latency += (latency as i64 as f32 * of_ring / own * extra) as i64 as u64;
+        }
+        if self.credit.is_some() && message.end == self.end {
+            latency += self.wait_for_unasked_grant(cx);
+        }
+        let at = self.last_delivery.max(left_at + ahead + latency);
+        let message = &mut self.messages[self.arriving as usize];
+        (self.last_delivery, message.last_byte_at) = (at, at);
+        let paused_class = self
+            .ack_class
+            .filter(|&class| ack_wait > 0 && cx.board.has_pauses(&self.route.acks, class));
+        let ack_wait = if paused_class.is_some() { 0 } else { ack_wait };
+        // Unless the end of a slot catches up, the receiver's record may be as late as the end of this step.
+        let earliest = if net.has_acks_within_steps { step.from } else { step.until } + 1000;
+        self.last_ack = self.last_ack.max(at + self.route.back + ack_wait).max(earliest);
+        let (src, sequence) = (self.address.src, first_sequence + u64::from(self.arriving));
+        match message.join {
+            Some(join) => cx.pieces.push(PieceDelivery { at, src, join, slot: self.slot }),
+            None => {
+                let (posted_at, envelope) = (message.posted_at, message.ready.envelope());
+                cx.deliveries.push(Delivery {
+                    at,
+                    posted_at,
+                    src,
+                    qp: self.id,
+                    sequence,
+                    envelope,
+                });
+            }
+        }
+        let completion = Completion::of(message, self.slot, self.last_ack, true);
+        match paused_class {
+            Some(class) => completions.add_behind_queues(completion, &self.route.acks, class, cx),
+            None => completions.add(completion),
+        }
+        self.arriving += 1;
     }
 }

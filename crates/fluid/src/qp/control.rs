@@ -329,11 +329,16 @@ impl Control {
 
     /// Gives the scheme all that happens up to the middle of `step`. Its limits then hold for the whole
     /// step, so on average they are neither early nor late.
-    #[inline]
-    pub(super) fn catch_up(&mut self, step: Step, random: &mut Random, net: &Network<'_>) {
+    #[inline(always)]
+    pub(super) fn catch_up(&mut self, step: &Step, random: &mut Random, net: &Network<'_>) {
         if self.next_change <= step.middle().max(self.clock) {
-            self.work(CatchUp { step: &step, random, net }, net);
+            self.take_due(step, random, net);
         }
+    }
+
+    #[inline(never)]
+    fn take_due(&mut self, step: &Step, random: &mut Random, net: &Network<'_>) {
+        self.work(CatchUp { step, random, net }, net);
     }
 
     /// Returns the scheme's state, its limits and the bytes that it knows to be acknowledged, for a NIC that takes the QP over `now`.
@@ -345,7 +350,7 @@ impl Control {
     ) -> (AnyState, SendLimits, Bytes) {
         let awaits_acks = self.acking.as_ref().is_some_and(|it| it.under_way.front().is_some());
         if awaits_acks || self.engaged(net).cnps.under_way.front().is_some() {
-            self.catch_up(Step::around(now - 1, net.step), &mut random, net);
+            self.catch_up(&Step::around(now - 1, net.step), &mut random, net);
         }
         // That NIC gets no answers to the RTT probes that are under way, and the scheme would wait for one.
         for (at, rtt) in self.engaged(net).probing.take().unwrap_or_default().answers {

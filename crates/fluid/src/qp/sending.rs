@@ -84,7 +84,7 @@ impl Qp {
             }
             return None;
         }
-        self.control.catch_up(*step, &mut self.random, net);
+        self.control.catch_up(step, &mut self.random, net);
 
         if self.recovery.is_some() {
             let resends_at = self.recover(completions, cx);
