@@ -31,7 +31,7 @@ impl Completion {
     /// Returns the completion of a `message` on the QP in this `slot`.
     #[inline(always)]
     pub fn of(message: &Posted, slot: u32, at: Picos, is_acked: bool) -> Self {
-        let join = message.join.map_or(0, JoinId::get);
+        let join = message.join.map_or(0, |it| it.0.get());
         let channel = u32::from(message.ready.channel % 128);
         let rest = u32::from(is_acked) | channel << Self::CHANNEL_SHIFT | join << Self::JOIN_SHIFT;
         Self { at, qp: slot, rest }
@@ -52,7 +52,7 @@ impl Completion {
     /// queues can overtake each other, and each still ends the oldest message of its QP.
     #[inline(always)]
     pub fn join(self) -> Option<JoinId> {
-        JoinId::new(self.rest >> Self::JOIN_SHIFT)
+        std::num::NonZeroU32::new(self.rest >> Self::JOIN_SHIFT).map(JoinId)
     }
 }
 

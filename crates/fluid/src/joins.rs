@@ -1,6 +1,8 @@
 //! The joined units that a NIC has under way. Each is sent as one *piece* on every QP of its [spread](crate::spread), and
 //! is delivered and acknowledged with the last of them.
 
+use std::num::NonZeroU32;
+
 use fabric_model::ids::NodeId;
 use fabric_model::prefetch;
 use fabric_model::workload::ReadyMessage;
@@ -14,8 +16,38 @@ use crate::spread::Spread;
 /// What a [`Delivery`] of a joined unit has in place of a QP.
 pub(crate) const ALL_QPS: u32 = u32::MAX - 1;
 
-/// The index of a [`Join`], plus one.
-pub(crate) type JoinId = std::num::NonZeroU32;
+/// Identifies a [`Join`], and perhaps one of its pieces. The low byte is the least place that the piece can have among those, and
+/// the rest is the index of the join, plus one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct JoinId(pub NonZeroU32);
+
+impl JoinId {
+    fn new(index: usize) -> Self {
+        let bits = u32::try_from((index + 1) << u8::BITS).ok().and_then(NonZeroU32::new);
+        Self(bits.expect("no NIC has millions of units under way"))
+    }
+
+    #[inline(always)]
+    fn index(self) -> usize {
+        (self.0.get() as usize >> u8::BITS).wrapping_sub(1)
+    }
+
+    /// Returns the id of the piece at this `place`, if this is that of a whole join.
+    #[inline(always)]
+    pub fn piece(self, place: usize) -> Self {
+        Self(self.0 | place.min(u8::MAX.into()) as u32)
+    }
+
+    #[inline(always)]
+    fn least_place(self) -> usize {
+        usize::from(self.0.get() as u8)
+    }
+
+    /// Returns the id of the whole join.
+    pub fn whole(self) -> Self {
+        Self::new(self.index())
+    }
+}
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Joins {
@@ -74,7 +106,7 @@ impl Joins {
     ) -> JoinId {
         let id = self.free.pop().unwrap_or_else(|| {
             self.all.push(None);
-            JoinId::new(self.all.len() as u32).expect("the list is not empty")
+            JoinId::new(self.all.len() - 1)
         });
         let sequence = self.count;
         self.count += 1;
@@ -92,9 +124,10 @@ impl Joins {
         id
     }
 
+    /// Returns the join of an `id` that is only a guess.
     #[inline]
     pub fn find(&self, id: JoinId) -> Option<&Join> {
-        self.all[id.get() as usize - 1].as_ref()
+        self.all.get(id.index())?.as_ref()
     }
 
     #[inline]
@@ -113,30 +146,29 @@ impl Joins {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (JoinId, &Join)> {
-        let ids = (1..).filter_map(JoinId::new);
-        ids.zip(&self.all).filter_map(|(id, join)| Some((id, join.as_ref()?)))
+        let ids = (0..).map(JoinId::new);
+        self.all.iter().zip(ids).filter_map(|(join, id)| Some((id, join.as_ref()?)))
     }
 
-    /// Starts loading a unit, or its pieces if it `is_loaded`.
+    /// Starts loading a unit, or the piece of the `id` if the unit `is_loaded`.
     #[inline]
     pub fn prefetch(&self, id: JoinId, is_loaded: bool) {
-        let place = &self.all[id.get() as usize - 1];
         if !is_loaded {
-            prefetch(place);
-        } else if let Some(join) = place.as_ref().filter(|it| it.pieces.spilled()) {
-            prefetch(&join.pieces[..]);
+            self.all.get(id.index()).inspect(|it| prefetch(*it));
+        } else if let Some(piece) = self.find(id).and_then(|it| it.pieces.get(id.least_place())) {
+            prefetch(piece);
         }
     }
 
     fn place(&mut self, id: JoinId) -> &mut Option<Join> {
-        &mut self.all[id.get() as usize - 1]
+        &mut self.all[id.index()]
     }
 
     /// Notes the delivery of a `piece`. If it is the last, that of its unit is added to the `deliveries`.
     #[inline]
     pub fn deliver(&mut self, piece: PieceDelivery, deliveries: &mut Vec<Delivery>) {
         let join = self.place(piece.join).as_mut().expect("a piece has its unit");
-        join.piece_on(piece.slot).delivered_at = piece.at;
+        join.piece_on(piece.join, piece.slot).delivered_at = piece.at;
         join.undelivered -= 1;
         if join.undelivered == 0 {
             deliveries.push(Delivery {
@@ -154,20 +186,22 @@ impl Joins {
     #[inline]
     pub fn end_piece(&mut self, id: JoinId, slot: u32, acked_at: Picos) -> bool {
         let join = self.place(id).as_mut().expect("a piece has its unit");
-        join.piece_on(slot).acked_at = acked_at;
+        join.piece_on(id, slot).acked_at = acked_at;
         join.unended -= 1;
         join.unended == 0
     }
 
     #[inline]
     pub fn remove(&mut self, id: JoinId) -> Join {
-        self.free.push(id);
+        self.free.push(id.whole());
         self.place(id).take().expect("a unit ends once")
     }
 }
 
 impl Join {
-    fn piece_on(&mut self, slot: u32) -> &mut Piece {
-        self.pieces.iter_mut().find(|it| it.slot == slot).expect("the QP has a piece")
+    #[inline]
+    fn piece_on(&mut self, id: JoinId, slot: u32) -> &mut Piece {
+        let mut pieces = self.pieces[id.least_place()..].iter_mut();
+        pieces.find(|it| it.slot == slot).expect("the QP has a piece")
     }
 }

@@ -178,7 +178,7 @@ fn messages_of(
         let arrived = payload_up_to(&mut missing_from).min(sent);
         if let Some(id) = posted.join {
             pieces.insert(
-                (id, qp.slot),
+                (id.whole(), qp.slot),
                 [sent, arrived].map(|it| it.as_f64() / bytes.as_f64().max(1.0)),
             );
             return None;

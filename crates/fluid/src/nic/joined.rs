@@ -80,7 +80,7 @@ impl Nic {
         pieces.iter().for_each(|it| self.qps[it.slot as usize].prefetch_place_of_message());
         for index in 0..pieces.len() {
             let Piece { slot, bytes, .. } = self.completions.joins.get(id).pieces[index];
-            self.post_to_qp(unit, Post { slot, ..post }, Some((id, Bytes(bytes))), cx);
+            self.post_to_qp(unit, Post { slot, ..post }, Some((id.piece(index), Bytes(bytes))), cx);
         }
     }
 
@@ -120,7 +120,7 @@ impl Nic {
     pub fn prefetch_for_ending(&self, id: JoinId) {
         let Some(join) = self.completions.joins.find(id) else { return };
         if join.pieces.spilled() {
-            prefetch(&join.pieces[..]);
+            self.completions.joins.prefetch(id, true);
         } else {
             prefetch(&self.spreads[join.spread as usize]);
             join.pieces.iter().for_each(|it| prefetch(&self.qps[it.first_member as usize].tally));

@@ -57,6 +57,9 @@ impl InOrderCount {
         if u64::from(index) < SLOTS {
             partial += 1 << (8 * index);
         }
+        // Whether this completes a slice cannot be predicted, but it rarely completes two.
+        let is_complete = u32::from(partial as u8 == messages);
+        (partial, self.complete) = (partial >> (8 * is_complete), self.complete + is_complete);
         while partial as u8 == messages {
             partial >>= 8;
             self.complete += 1;
