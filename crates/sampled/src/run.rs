@@ -8,7 +8,7 @@ use fabric_engine::{
 };
 use fabric_fluid::Fluid;
 use fabric_measure::estimates::rests_on_few_operations;
-use fabric_measure::{Loads, Metric, MetricKey, Metrics, Provenances, Requirement};
+use fabric_measure::{Loads, Metric, MetricKey, Metrics, Provenances, Requirement, Unit};
 use fabric_model::Experiment;
 use fabric_model::settings::Engine;
 use fabric_model::units::{Duration, Time};
@@ -17,6 +17,7 @@ use fabric_records::{Effect, Estimation, Records, Run, RunWriter, Summary};
 use crate::budget::Budget;
 use crate::choice::Chooser;
 use crate::combine::{Combined, FluidRun, combine};
+use crate::cost::seconds_of_window;
 use crate::fluid_pass::{FluidPass, Notes};
 use crate::gaps::{self, Evidence};
 use crate::sample::{Sample, Window};
@@ -304,8 +305,9 @@ impl Simulation<'_> {
         let keys = Vec::from_iter(requirements.iter().map(Requirement::key));
         let all = budget.asked * survey.transmissions();
         let left = (all - spent).max(all * MIN_LATE_SHARE);
-        let mut outcome =
-            round(choose(candidates::of(fluid, &keys), left), Some([pass, first]), 0.0)?;
+        let then = seconds_of_second_round(requirements, fluid, *budget);
+        let chosen = choose(candidates::of(fluid, &keys), left);
+        let mut outcome = round(chosen, Some([pass, first]), then)?;
         let unsure = unsure_keys(requirements, &outcome.0.0.sources);
         if !unsure.is_empty() {
             let mut lists = candidates::of(fluid, &unsure);
@@ -326,6 +328,21 @@ impl Simulation<'_> {
             (combined, _) => Ok(combined),
         }
     }
+}
+
+/// Returns the seconds that one core is expected to take for the second round of windows of a `fluid` run. That round is likely if the pass
+/// has left a time or a bandwidth unsure. The pass alone never decides the figures of the fabric, which the first round mostly does.
+fn seconds_of_second_round(
+    requirements: &[Requirement],
+    fluid: &FluidRun<'_>,
+    budget: Budget,
+) -> f64 {
+    let is_of_load =
+        |key: &MetricKey| matches!(key.metric.unit(), Unit::Nanoseconds | Unit::GigabytesPerSecond);
+    let is_likely =
+        budget.can_look_back && unsure_keys(requirements, fluid.sources).iter().any(is_of_load);
+    let transmissions = SHARE_FOR_UNSURE * budget.asked * fluid.survey.transmissions();
+    if is_likely { seconds_of_window(budget.work_of_window(transmissions)) } else { 0.0 }
 }
 
 /// Returns a window from the start of the run that holds the lossy drops of these `samples`, as far as the default `budget`
