@@ -132,14 +132,11 @@ pub(crate) struct Qp {
     pub tally: Tally,
 }
 
-/// A message on its QP. Sending its last byte needs only the first three fields.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-#[repr(C)]
 pub(crate) struct Posted {
     /// The offset of the message's end.
     pub end: u64,
-    /// When its last byte left and, once that is known, when it arrives.
-    pub last_byte_at: Picos,
+    pub posted_at: Picos,
     /// How much later it began to be sent than it should have, because its host had fallen behind the steps.
     lateness: u32,
     /// The part of its route's latency that it spends before it is sent, and not after; see [`lag`].
@@ -148,7 +145,8 @@ pub(crate) struct Posted {
     window_of_others: u32,
     /// The joined unit of which it is a piece.
     pub join: Option<JoinId>,
-    pub posted_at: Picos,
+    /// When its last byte left and, once that is known, when it arrives.
+    pub last_byte_at: Picos,
     pub ready: ReadyMessage,
 }
 

@@ -39,7 +39,7 @@ impl Qp {
     #[inline]
     pub fn prefetch_route(&self, cx: &Context<'_>) {
         if self.next.end.wrapping_sub(self.sent) <= 2 * self.pacer.bytes {
-            self.messages.get(self.sending as usize).inspect(|it| prefetch(&it.last_byte_at));
+            prefetch_if_any(self.messages.get(self.sending as usize));
             prefetch_if_any(self.messages.get(self.sending as usize + 1));
         }
         self.transit.prefetch(&self.route.data, self.class, cx);
