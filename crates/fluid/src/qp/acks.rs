@@ -144,17 +144,14 @@ impl Acking {
         let last_stamp = if C::IS_PLUGIN { acks.until.min(latest - 1) } else { acks.until };
         let of_stamps = last_stamp.saturating_sub(acks.from.max(self.hop_at));
         let count = acks.count(of_stamps, control.packet_of_each(net), needs, net);
+        let rate = control.path.line_rate;
         let before_last = |length: Picos, later: u64| divide(length * later, count);
         // These have a loop of their own, so that no ACK's divisions wait for the scheme's.
         let mut shown = ArrayVec::<(i64, Hop), { MAX_ACKS_IN_A_STEP as usize }>::new();
         for later in (0..if needs.telemetry { count } else { 0 }).rev() {
             let stamp = last_stamp - before_last(of_stamps, later);
             let hop = match needs.pint {
-                None => self.one_hop(
-                    stamp,
-                    acks.busiest.in_ack(count - later, count),
-                    control.path.line_rate,
-                ),
+                None => self.one_hop(stamp, acks.busiest.in_ack(count - later, count), rate),
                 Some(_) => Hop::default(),
             };
             shown.push((self.last_sending.further_bytes(stamp, latest, net.step) as i64, hop));
@@ -172,7 +169,13 @@ impl Acking {
             acked += newly_acked.0;
             let is_marked = acks.marking > 0.0 && random.unit() < f64::from(acks.marking);
             if needs.has_per_hop_telemetry() {
-                telemetry.set_only_hop(hop);
+                // If the hop were copied whole, reading its rate back would wait for all earlier ACKs to end.
+                telemetry.set_only_hop(Hop {
+                    at: hop.at,
+                    sent: hop.sent,
+                    queued: hop.queued,
+                    rate,
+                });
                 at = if C::IS_PLUGIN { at.max(picos(hop.at)) } else { at };
             }
             let ack = Ack {

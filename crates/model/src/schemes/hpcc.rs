@@ -70,11 +70,11 @@ impl Window {
     /// The paper's ComputeWind, for an ACK that has shown this `utilisation`.
     #[inline(always)]
     pub fn adjust(&mut self, law: &Hpcc, path: &Path, utilisation: f64, ack: &Ack<'_>) {
-        let scales = utilisation >= law.target_utilisation || self.stage >= law.max_stage;
-        // A branch here would often be mispredicted, and only once all the divisions for `utilisation` had ended.
-        let factors = [law.target_utilisation / utilisation, 1.0].map(f64::to_bits);
-        let factor =
-            f64::from_bits(std::hint::select_unpredictable(scales, factors[0], factors[1]));
+        let (target, may_rise) = (law.target_utilisation, self.stage >= law.max_stage);
+        let scales = utilisation >= target || may_rise;
+        // The factor is 1 unless it `scales`. A branch on that would often be mispredicted, and only after many divisions.
+        let floor = if may_rise { 0.0 } else { target };
+        let factor = target / if utilisation > floor { utilisation } else { floor };
         let rate = self.reference * factor + law.additive_increase;
         self.rate = rate.within(law.min_rate, path.line_rate);
         if ack.acked > self.round_ends_at {
