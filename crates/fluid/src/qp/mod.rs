@@ -24,6 +24,7 @@ mod sending;
 mod telemetry;
 mod transit;
 mod unasked;
+mod weight;
 
 use std::collections::VecDeque;
 
