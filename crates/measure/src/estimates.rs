@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use fabric_records::{Engine, Estimate, LoadKind, Summary};
 
 use cores::Subject;
-pub use cores::{fluid_error_of_transfers, rests_on_few_operations};
+pub use cores::{fluid_error_of_operations, fluid_error_of_transfers, rests_on_few_operations};
 pub use gaps::Stall;
 pub use seams::offset_at_full_coverage;
 pub use widths::{Evidence, Width};

@@ -34,7 +34,7 @@ pub struct Estimation {
     pub waiting: BTreeMap<String, Waiting>,
 }
 
-/// The time of a read or a write that may wait on its QP behind the messages of another load.
+/// The time of a read or a write that may wait on its QP behind earlier messages.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Waiting {
     /// Its time in the fluid model, until its last ACK.

@@ -162,7 +162,7 @@ impl<'a> Subject<'a> {
         .filter(|_| own.is_finite())
     }
 
-    /// A read or a write that waits on its QP behind a long message inherits the whole error of that message.
+    /// A read or a write that waits on its QP behind a long message or a backlog inherits the whole error of that.
     fn with_waits(self, figure: f64) -> Option<[f64; 2]> {
         let key = MetricKey::of_load(self.tag?, self.metric).to_string();
         let waiting = self.run.estimation.as_ref()?.waiting.get(&key)?;
@@ -202,6 +202,15 @@ impl<'a> Subject<'a> {
 
 /// Returns the factor by which the fluid model may be off in the time of a large transfer, in any run.
 pub fn fluid_error_of_transfers() -> f64 {
-    let width = Width::of((Engine::Fluid, Metric::CollectiveTime), None);
+    fluid_error(Metric::CollectiveTime)
+}
+
+/// Returns the same for the time of a read or a write, and so for the rate that one QP gets among others.
+pub fn fluid_error_of_operations() -> f64 {
+    fluid_error(Metric::ReadP50)
+}
+
+fn fluid_error(metric: Metric) -> f64 {
+    let width = Width::of((Engine::Fluid, metric), None);
     width.map_or(f64::INFINITY, |it| libm::exp(it.usual * it.reach))
 }

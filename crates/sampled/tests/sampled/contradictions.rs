@@ -655,3 +655,36 @@ fn trimmed_headers_can_overflow_a_switch() {
     assert!(run_under("dcqcn", text, &[]).metrics.get(Overflow) > Some(0.0));
     assert_held("dcqcn", text, Overflow);
 }
+
+/// Returns a scenario in which four ranks of an all-to-all answer so many small `reads` of a fifth.
+fn reads_from_ranks(reads: u32) -> String {
+    format!(
+        "topology = {{ kind = 'star', hosts = 20 }}
+         reads = [{{ servers = '1-4', clients = '0', count = {reads}, bytes = '4kB', within = '3ms' }}]
+         training = [{{ ranks = '0-15', bytes = '64MiB', collective = 'all-to-all' }}]"
+    )
+}
+
+#[test]
+fn reads_that_need_about_the_share_of_their_qps_can_lack_the_backlog_of_the_fluid_model() {
+    for reads in [400, 500, 600] {
+        assert_held("nscc", &reads_from_ranks(reads), ReadP50);
+    }
+}
+
+#[test]
+fn reads_that_need_about_the_share_of_their_qps_can_have_a_backlog_that_the_fluid_model_lacks() {
+    for reads in [400, 500] {
+        assert_held("hpcc", &reads_from_ranks(reads), ReadP50);
+    }
+}
+
+#[test]
+fn small_reads_can_find_room_at_a_port_that_the_fluid_model_fills() {
+    let text = "topology = { kind = 'star', hosts = 18 }
+        training = [{ ranks = '0-16', bytes = '128MiB', collective = 'all-to-all' }]
+        reads = [{ servers = '0', clients = '17', bytes = '256B', count = 2000, within = '4ms' }]";
+    for scheme in ["hpcc", "powertcp", "rccc"] {
+        assert_held(scheme, text, ReadP50);
+    }
+}
