@@ -161,9 +161,8 @@ impl Topology {
             let node = self.routing_nodes[routing_node as usize].node;
             (self.tier(node), node)
         };
-        let leaves = self.nodes().filter(|&node| self.tier(node) == Tier::Leaf);
         // Links work in both directions, so the paths from a leaf are those to it, reversed.
-        leaves.map(|leaf| self.route_target(leaf).routing_node).any(|leaf| {
+        self.unlike_leaves(&Outages::default()).any(|leaf| {
             let (mut has_descended, mut found) = (vec![false; self.routing_nodes.len()], false);
             self.walk_shortest_paths(leaf, |near, far, _| {
                 if height(far) < height(near) {
@@ -186,7 +185,7 @@ impl Topology {
         };
         let leaves = self.nodes().filter(|&node| self.tier(node) == Tier::Leaf);
         let leaves = Vec::from_iter(leaves.map(|leaf| self.route_target(leaf).routing_node));
-        leaves.iter().any(|&leaf| {
+        self.unlike_leaves(&outages).any(|leaf| {
             let mut has_descended = vec![false; self.routing_nodes.len()];
             let mut has_valley = has_descended.clone();
             let visit = |near: u32, far: u32, _| {
@@ -197,6 +196,21 @@ impl Topology {
             };
             self.walk_allowed_paths(leaf, |near, far| outages.is_up(near, far), visit);
             leaves.iter().any(|&it| has_valley[it as usize])
+        })
+    }
+
+    /// Iterates over the routing nodes of the leaves, but for those that reach the same switches as an earlier one in spite of
+    /// the `outages`, and only higher ones. Their paths go up and down as that one's do.
+    fn unlike_leaves(&self, outages: &Outages) -> impl Iterator<Item = u32> {
+        let tier = |routing_node: u32| self.tier(self.routing_nodes[routing_node as usize].node);
+        let leaves = (0..self.routing_nodes.len() as u32).filter(move |&it| tier(it) == Tier::Leaf);
+        let mut seen = FxHashSet::default();
+        leaves.filter(move |&leaf| {
+            let neighbours = self.routing_nodes[leaf as usize].neighbours.iter().map(|it| it.0);
+            let switches = Vec::from_iter(
+                neighbours.filter(|&it| tier(it) != Tier::Host && outages.is_up(leaf, it)),
+            );
+            switches.iter().any(|&it| tier(it) == Tier::Leaf) || seen.insert(switches)
         })
     }
 }
@@ -419,6 +433,20 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn a_leaf_that_has_lost_a_link_is_not_taken_for_its_like() {
+        // Hosts 0 to 3 are on the leaves 4 to 7, and each of those has a link to the spines 8 and 9.
+        let links = (0..4).flat_map(|it| [link(it, 4 + it), link(4 + it, 8), link(4 + it, 9)]);
+        let topology =
+            Topology::new(&Vec::from_iter((0..10).map(|it| it >= 4)), &Vec::from_iter(links));
+        assert_eq!(topology.unlike_leaves(&Outages::default()).count(), 1);
+        let has_valley = |lost: &[(u32, u32)]| {
+            topology.has_valley_around(lost.iter().map(|&(a, b)| (NodeId(a), NodeId(b))))
+        };
+        assert!(!topology.has_valley() && !has_valley(&[(6, 8), (7, 8)]));
+        assert!(has_valley(&[(6, 8), (7, 9)]));
     }
 
     #[test]
