@@ -11,7 +11,7 @@ use std::sync::OnceLock;
 use fabric_model::Fabric;
 use fabric_model::ecmp::{Hops, Trace, Tracer};
 use fabric_model::ids::NodeId;
-use fabric_records::{Error, FaultRow, PortRow, Records, Sorted, Tier};
+use fabric_records::{Error, FaultRow, MessageRow, PortRow, Records, Sorted, Tier, TransferRow};
 use itertools::Itertools;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -39,13 +39,16 @@ pub fn events(records: &Records) -> Result<Sorted<4>, Error> {
             events.push([row.connection, row.from_ns, row.until_ns, port]);
         }
     })?;
-    records.for_each_message_or_transfer(|message| {
-        if let Some((connection, span)) = message.connection.zip(Interval::of(message))
-            && message.uses_network()
-        {
-            events.push([connection, span.from_ns, span.until_ns, MESSAGE]);
-        }
-    })?;
+    let of_message = |message: &MessageRow| {
+        let (connection, span) = message.connection.zip(Interval::of(message))?;
+        message.uses_network().then_some([connection, span.from_ns, span.until_ns, MESSAGE])
+    };
+    let of_messages = |rows: &[MessageRow]| Vec::from_iter(rows.iter().filter_map(of_message));
+    let of_transfers = |rows: &[TransferRow]| {
+        Vec::from_iter(rows.iter().filter_map(|it| of_message(&it.as_message())))
+    };
+    records.messages.summarise(of_messages, |found| events.extend(found))?;
+    records.transfers.summarise(of_transfers, |found| events.extend(found))?;
     Ok(events.sort())
 }
 

@@ -10,7 +10,7 @@
 use fabric_model::Fabric;
 use fabric_model::ecmp::{OpenedQps, Trace, Tracer};
 use fabric_model::ids::{MessageId, NodeId, PortId};
-use fabric_records::{Error, MessageRow, Records, Sorted, Via, parallel};
+use fabric_records::{Error, MessageRow, Records, Sorted, TransferRow, Via, parallel};
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
@@ -22,7 +22,7 @@ use super::shortest_paths::Graph;
 /// Senders are divided into a shard for each so many connections, and the shards are worked on side by side.
 const CONNECTIONS_PER_SHARD: usize = 1 << 15;
 /// Each shard reads the lists of all connections, so more would gain little.
-const MAX_SHARDS: usize = 13;
+const MAX_SHARDS: usize = 29;
 
 /// The paths that may cross paused queues. Many connections share each.
 pub struct PausedPaths(Vec<Shard>);
@@ -195,7 +195,11 @@ fn connections(records: &Records) -> Result<Sorted<4>, Error> {
     let mut qps = records.messages.sorter();
     let of_rows = |rows: &[MessageRow]| Vec::from_iter(rows.iter().filter_map(opened));
     records.messages.summarise(of_rows, |found| qps.extend(found))?;
-    records.transfers.for_each(|it| qps.extend(opened(&it.as_message())))?;
+    let of_transfers = |rows: &[TransferRow]| {
+        let firsts = rows.iter().filter(|it| it.sequence == 0);
+        Vec::from_iter(firsts.filter_map(|it| opened(&it.as_message())))
+    };
+    records.transfers.summarise(of_transfers, |found| qps.extend(found))?;
     Ok(qps.sort())
 }
 

@@ -130,7 +130,7 @@ fn operations_on_paths(
             uses(message, own, all.interval_of(message.id).unwrap_or(own))
                 .for_each(|it| _ = found.insert(it));
         }
-        found
+        Vec::from_iter(found)
     };
     let of_transfers = |rows: &[TransferRow]| {
         let (mut known, mut possible) = (FxHashSet::default(), FxHashSet::default());
@@ -144,7 +144,7 @@ fn operations_on_paths(
                 found.extend(uses(&message, own, whole));
             }
         }
-        (known, possible)
+        (Vec::from_iter(known), Vec::from_iter(possible))
     };
     let (mut operations, mut open) = (records.messages.sorter(), records.transfers.sorter());
     records.messages.summarise(of_messages, |found| operations.extend(found))?;

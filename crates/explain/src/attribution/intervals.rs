@@ -8,7 +8,7 @@ use fabric_measure::{
     blocking_checkpoints, compute_between, delivered_ns, samples, share, slowdown,
 };
 use fabric_model::random::Random;
-use fabric_records::{Error, Load, LoadKind, MessageRow, Records};
+use fabric_records::{Error, Load, LoadKind, MessageRow, Records, TransferRow};
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
@@ -148,8 +148,13 @@ fn operations_by_load(
     let Records { messages, transfers, .. } = cx.run_index.records;
     let is_storage = storage_percentile(miss.requirement.metric).is_some();
     let messages = if is_storage { messages.except_slices() } else { messages };
-    let mut of_transfers = FxHashMap::default();
-    transfers.for_each(|transfer| add(&mut of_transfers, &transfer.as_message()))?;
+    let of_rows = |rows: &[TransferRow]| {
+        let mut groups = FxHashMap::default();
+        rows.iter().for_each(|transfer| add(&mut groups, &transfer.as_message()));
+        groups
+    };
+    let mut of_transfers = Vec::new();
+    transfers.summarise(of_rows, |groups| of_transfers.extend(groups))?;
     let parts = cx.row_source.each(&Vec::from_iter(0..messages.group_count()), |&part| {
         let mut groups = FxHashMap::default();
         messages.group(part)?.iter().for_each(|message| add(&mut groups, message));
