@@ -44,7 +44,7 @@ A cluster's limit on that loss still holds, and Ctrl-C loses nothing.
 - **Forgetting the crossings of a change that the pass has left behind** would have saved 20 MB for each. But the totals of idle QPs come at the end of the run, and asked for all of them again, which took 3 s on one thread.
   The lists take a sixth as much, so nothing is forgotten. The commit is `sampled: a change of links forgets its crossings once the pass has left it behind`.
 - I expected the solo of the reads to be slow for its barriers. It is not: checking invariants takes under 3% of it, and the rest is the packet loop on cold switches.
-- The watch on memory and the test for null in each allocation are below what a profile resolves. The watching thread had 2 of 19,000 samples.
+- I expected a cost of [the watch on memory](1891-one-limit-on-memory.md). Its threads had 0.2% of a run on three threads, which does not grow with the threads. The wrappers that test each allocation for null had 0.1% in all.
 
 ## What is left
 
