@@ -83,8 +83,6 @@ pub(crate) struct Context<'a> {
     pub forecasts: Vec<u64>,
     pub signals: Signals,
     pub ahead: Lookahead,
-    /// The addresses of the quarters of hosts that the coming events prefetch, one each.
-    pub quarters: Vec<usize>,
     /// The bytes that NICs have sent, times the links of their routes.
     pub link_bytes: u64,
     /// The bytes that receivers have accepted.
@@ -110,7 +108,6 @@ impl<'a> Context<'a> {
             forecasts: Vec::new(),
             signals: Signals::default(),
             ahead: Lookahead::default(),
-            quarters: Vec::new(),
             link_bytes: 0,
             arrived_bytes: 0,
         }

@@ -93,7 +93,6 @@ impl Domain {
                 return events;
             }
             events += 1;
-            prefetch_quarter(cx);
             let host = &mut self.hosts[index];
             host.handle_event(index as u32, at, earliest, cx);
             self.events[index] = host.next_event();
@@ -159,15 +158,6 @@ impl Domain {
         );
     }
 
-    /// Does stage 0 of [`Self::prefetch`] bit by bit, during the events of another domain.
-    #[inline]
-    pub fn prefetch_gradually(&self, cx: &mut Context<'_>) {
-        self.events.for_each_before(cx.step.until, |index| {
-            let host = std::ptr::from_ref(&self.hosts[index]).addr();
-            cx.quarters.extend([0, 1, 2, 3].map(|it| host + it * LINES_OF_A_QUARTER * 64));
-        });
-    }
-
     /// Calls `act` with the index of each host whose NIC has something to do before `until`.
     #[inline(always)]
     pub fn for_each_sender(&self, until: Picos, act: impl FnMut(usize)) {
@@ -195,14 +185,4 @@ impl Domain {
             self.wakes[index] = host.nic.wakes_at;
         }
     }
-}
-
-const LINES_OF_A_QUARTER: usize = size_of::<Host>().div_ceil(4 * 64);
-
-/// Returns whether there was a quarter to prefetch.
-#[inline(always)]
-pub(crate) fn prefetch_quarter(cx: &mut Context<'_>) -> bool {
-    let Some(address) = cx.quarters.pop() else { return false };
-    (0..LINES_OF_A_QUARTER).for_each(|line| fabric_model::prefetch_at(address + line * 64));
-    true
 }

@@ -162,23 +162,14 @@ impl<'a> Shard<'a> {
         self.nics.clear(cx);
         for (position, &index) in self.due.iter().enumerate() {
             if self.is_large {
-                let is_gradual = position > 0;
                 look_ahead::<STAGES, _>(
                     &self.due[position..],
                     (position == 0, 1),
-                    |&later, stage| {
-                        if stage > 0 || !is_gradual {
-                            self.domains[later].prefetch(stage, cx.step.until)
-                        }
-                    },
+                    |&later, stage| self.domains[later].prefetch(stage, cx.step.until),
                 );
-                if is_gradual && let Some(&later) = self.due.get(position + STAGES) {
-                    self.domains[later].prefetch_gradually(cx);
-                }
             }
             let domain = &mut self.domains[index];
             events += domain.run_workloads(&self.team.places, &mut self.outgoing, cx);
-            while crate::domain::prefetch_quarter(cx) {}
             domain.post(cx);
             self.nics.send((index, position + 1 == self.due.len()), self.domains, cx);
         }
