@@ -55,6 +55,7 @@ type Endings = SmallVec<[Outcome; 1]>;
 ///    [`Outbox::arrivals`] to [`Self::receive`] of the host that it is for.
 /// 3. It calls [`Self::on_delivered`] at a message's destination when the last byte arrives. It ends
 ///    each message at its source, once, with [`Self::on_acked`] or [`Self::on_given_up`].
+///    For speed, it may first try [`Self::count_arrival`] and [`Self::count_ack`].
 /// 4. It ends the run with [`Self::finish`], or hands the runner to [`crate::Node::take_over`].
 ///
 /// The times that one runner is given must never decrease, and must not pass its next timer. The runner
