@@ -38,6 +38,17 @@ Four ranks of an all-to-all answer reads of 4 kB. The cells are medians in µs, 
 
 Of 18 such cases, 11 intervals missed the packets' figure before. One still does, by 1%, and its mark is right. The last row shows the cost: a mark that was sure and right is unsure.
 
+## Drawn scenarios
+
+`validate fluid --seed 1001 --scenarios 60 --halls 0` has 624 figures. It ran with this change and with the weights of short messages, but before the factor for short packets and the moving of a QP that keeps its turn.
+An error is the logarithm of the distance from three packet runs. No interval missed them, and no run broke physics. The widths were not renewed.
+
+| Engine | Mean error before | After | Sure marks of 928 before | After |
+|---|--:|--:|--:|--:|
+| Fluid | 0.1268 | 0.1269 | 65 | 65 |
+| Sampled | 0.0502 | 0.0506 | 281 | 281 |
+| Sampled as a large run is | 0.0632 | 0.0635 | 250 | 249 |
+
 ## What is left
 
 - A port that has room in the fluid model and is full with packets would hide a backlog of short packets. None of 56 runs, under 14 schemes and with both lengths of steps, had that.
