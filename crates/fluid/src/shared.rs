@@ -1,6 +1,6 @@
 //! Numbers that all threads can reach.
 //!
-//! In any one phase of a step a number is either read or written, and writers only add or store equal
+//! In any one phase of a step a number belongs to one thread, or is only read, or has writers that only add or store equal
 //! values. Barriers separate the phases. So relaxed atomics suffice, and their order changes no result.
 
 use std::sync::atomic::Ordering::Relaxed;

@@ -1,4 +1,4 @@
-//! What a QP does in the last phase of a step: its bytes move on, and those that arrive cause feedback.
+//! What a QP does once the links have been served: its bytes move on, and those that arrive cause feedback.
 
 use super::acks::Acks;
 use super::probe::Reading;

@@ -242,3 +242,19 @@ fn without_repacing_a_packet_at_the_lowest_rate_holds_its_qp_for_the_whole_gap()
         assert_eq!(both.map(|it| it.loads["load"].end > 33e3), [is_held; 2]);
     }
 }
+
+#[test]
+fn pauses_fill_the_queues_of_a_route_with_many_more_hops_than_a_clos() {
+    let switches = Vec::from_iter((0..10).map(|it| format!("s{it}")));
+    let chain: String =
+        switches.array_windows().map(|[a, b]| format!("{{ a = '{a}', b = '{b}' }}, ")).collect();
+    let text = format!(
+        "topology.kind = 'cables'
+         topology.devices = [{{ role = 'host', names = ['a', 'b'] }}, {{ role = 'switch', names = {switches:?} }}]
+         topology.cables = [{chain}{{ a = 'a', b = 's0' }}, {{ a = 'b', b = 's9', rate = '25Gbps' }}]
+         switch.xoff = '200kB'
+         reads = [{{ tag = 'load', servers = '0', clients = '1', fan_in = 1, bytes = '30MB', {ONCE} }}]"
+    );
+    let [fluid, packets] = assert_agree(&text, "pfc-only", &[], 0.03);
+    assert_near(fluid.paused, packets.paused, 0.25);
+}
