@@ -26,9 +26,11 @@ const SHARE_OF_RUN_FOR_A_SPAN: f64 = 0.4;
 /// That is about 0.5% of its time on one core.
 const WAIT_FOR_CORES_PER_COST: f64 = 1e-9;
 const MAX_WAIT_FOR_CORES: Duration = Duration::from_secs(10);
-/// A span outlasts a wait of the pass, and would then slow the pass down, on which all helpers depend. So the leader begins none
-/// before the pass has ended, if its helpers have this many times its own cores.
+/// A span outlasts a wait of the pass, and would then slow the pass down, on which all helpers depend. So a leader whose
+/// helpers have this many times its cores begins one only if the pass is far ahead, which is when a span waits for every so
+/// many of their threads. That span gets all the leader's cores, so that it ends soon and leaves the memory to the pass.
 const HELPERS_TO_KEEP_CORES: usize = 4;
+const THREADS_FOR_EACH_WAITING: usize = 2;
 /// A span that has reached its expected end may still have to catch up, so it counts as no more done than this.
 const MOST_DONE: f64 = 0.95;
 
@@ -122,8 +124,11 @@ impl<T: Clone> Board<T> {
 
     /// How many windows nobody has, beyond one for each core of the helpers, which will be back for more.
     pub fn backlog(&self) -> usize {
-        let waiting = self.windows.values().filter(|it| it.copies.is_empty());
-        waiting.count().saturating_sub(self.helping())
+        self.waiting().saturating_sub(self.helping())
+    }
+
+    fn waiting(&self) -> usize {
+        self.windows.values().filter(|it| it.copies.is_empty()).count()
     }
 
     /// The part of the cost of the spans on the board that has been done.
@@ -135,9 +140,9 @@ impl<T: Clone> Board<T> {
     /// How far the copy with this `ticket` has come.
     pub fn standing(&self, ticket: Ticket) -> Option<Standing> {
         let copy = self.windows.get(&ticket.window)?.copies.get(&ticket.copy)?;
-        let &WindowCopy { threads, core_seconds, done, .. } = copy;
+        let &WindowCopy { core_seconds, done, .. } = copy;
         let (helper, time) = (copy.helper.map(|it| it.0), copy.counted_until - copy.began);
-        Some(Standing { helper, threads, time, core_seconds, done })
+        Some(Standing { helper, time, core_seconds, done })
     }
 
     /// Any task that has this `start`.
@@ -153,7 +158,8 @@ impl<T: Clone> Board<T> {
             Taker::Leader(free_cores) => (None, free_cores),
             Taker::Helper(request) => (Some(request), request.free_cores),
         };
-        if request.is_none() && self.keeps_cores_for_pass(free_cores, now) {
+        let many_helpers = request.is_none().then(|| self.many_helpers(free_cores, now)).flatten();
+        if many_helpers.is_some_and(|it| it > THREADS_FOR_EACH_WAITING * self.waiting()) {
             return None;
         }
         let (sources, cost_per_core) = (self.sources(now), self.cost_per_core());
@@ -174,7 +180,7 @@ impl<T: Clone> Board<T> {
         let (.., number, source) =
             choices.min_by(|a, b| a.0.cmp(&b.0).then(b.1.total_cmp(&a.1)))?;
         let window = self.windows.get_mut(&number)?;
-        let deserved = threads_for(window.cost, cost_per_core);
+        let deserved = many_helpers.map_or(threads_for(window.cost, cost_per_core), |_| free_cores);
         let threads = deserved.min(free_cores.max(1));
         // Any other window has ended before further cores could help it.
         let missing = self.work_of_run.map_or(0, |_| deserved - threads);
@@ -277,13 +283,13 @@ impl<T: Clone> Board<T> {
         self.is_closing && has_got_on
     }
 
-    /// Whether the leader should leave so many `cores` to a pass that cuts spans, although that waits now.
-    fn keeps_cores_for_pass(&self, cores: usize, now: Instant) -> bool {
+    /// The threads of the helpers that depend on a pass that cuts spans, if those are far more than so many `cores` of the leader.
+    fn many_helpers(&self, cores: usize, now: Instant) -> Option<usize> {
         let copies = self.windows.values().flat_map(|it| it.copies.values());
         let helping = copies.filter(|it| it.helper.is_some() && it.is_heard(now));
-        self.has_spans
-            && self.totals.pass_ended.is_none()
-            && helping.map(|it| it.threads).sum::<usize>() >= HELPERS_TO_KEEP_CORES * cores
+        let helping: usize = helping.map(|it| it.threads).sum();
+        let has_pass = self.has_spans && self.totals.pass_ended.is_none();
+        (has_pass && helping >= HELPERS_TO_KEEP_CORES * cores).then_some(helping)
     }
 
     /// The work that each core has left, if all are to end together.
@@ -339,7 +345,7 @@ impl<T: Clone> Board<T> {
 /// Says for the log how far the run has come.
 impl<T: Clone> fmt::Display for Board<T> {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let waiting = self.windows.values().filter(|it| it.copies.is_empty()).count();
+        let waiting = self.waiting();
         let (ended, under_way) = (self.totals.windows, self.windows.len() - waiting);
         let pass = match self.totals.pass_ended {
             Some(_) => "has ended",
@@ -440,12 +446,13 @@ mod tests {
     }
 
     #[test]
-    fn a_leader_with_many_helpers_keeps_its_cores_until_its_pass_has_ended() {
-        let (mut board, at) = board(1, &[1; 6]);
+    fn a_leader_with_many_helpers_keeps_its_cores_until_its_pass_is_far_ahead_or_has_ended() {
+        let (mut board, at) = board(1, &[1; 12]);
         (board.has_spans, board.is_awaited) = (true, true);
         let has_state = Request { has_start: Some(Hash::MIN), ..request(1, 1) };
-        (0..4).for_each(|_| _ = board.take(Helper(&has_state), at(0)).unwrap());
-        assert_eq!([1, 2].map(|cores| board.take(Leader(cores), at(1)).is_some()), [false, true]);
+        (0..8).for_each(|_| _ = board.take(Helper(&has_state), at(0)).unwrap());
+        let threads = [2, 2, 3].map(|cores| Some(board.take(Leader(cores), at(1))?.0.threads));
+        assert_eq!(threads, [Some(2), None, Some(1)]);
         board.totals.pass_ended = Some(at(1));
         assert!(board.take(Leader(1), at(1)).is_some());
     }

@@ -77,7 +77,6 @@ impl WindowCopy {
 #[derive(Clone, Copy)]
 pub(crate) struct Standing {
     pub helper: Option<SocketAddr>,
-    pub threads: usize,
     pub time: Duration,
     pub core_seconds: f64,
     pub done: f64,
@@ -85,12 +84,9 @@ pub(crate) struct Standing {
 
 impl fmt::Display for Standing {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { threads, core_seconds, .. } = self;
+        let Self { core_seconds, .. } = self;
         let place = self.helper.map_or("the leader".to_owned(), |it| it.to_string());
         let seconds = self.time.as_secs_f64();
-        write!(
-            out,
-            "after {seconds:.0} s and {core_seconds:.0} core-seconds, with {threads} of the threads of {place}"
-        )
+        write!(out, "after {seconds:.0} s and {core_seconds:.0} core-seconds on {place}")
     }
 }
