@@ -296,6 +296,10 @@ impl NetworkModel for FluidPass<'_, '_> {
         self.sampler.cores.limit_to(1);
         if let Some(notes) = &mut self.notes {
             notes.start_early_windows(Time::NEVER, &mut self.sampler);
+            if !notes.budget.can_look_back {
+                // No further window will be chosen, and each task holds its own point until it ends.
+                notes.restart_points = RestartPoints::default();
+            }
             self.sampler.poll();
         }
         let (fluid, first_total) = (self.fluid.take().expect(NOT_FINISHED), records.len());
