@@ -254,12 +254,6 @@ impl Board {
         HopSet::of(links, self.is_congested.reader())
     }
 
-    /// Returns whether none of these `links` is [congested](Self::congested).
-    #[inline(always)]
-    pub fn is_clear(&self, links: &[LinkId]) -> bool {
-        self.congested_hops(links).iter(links.len()).all(|hop| !self.is_congested.get(links[hop]))
-    }
-
     /// Iterates over the [congested](Self::congested) queues of these `links`.
     #[inline]
     pub fn congested_along(&self, links: &[LinkId], class: u8) -> impl Iterator<Item = &QueueCell> {

@@ -84,29 +84,9 @@ pub(crate) struct Lane {
 struct Entry {
     wait: Wait,
     qp: u32,
-    visit: Visit,
+    /// Whether the current step has visited the QP.
+    is_visited: bool,
     is_bundle: bool,
-}
-
-/// How far the current step has got with a QP.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-enum Visit {
-    #[default]
-    None,
-    /// It has yet to settle.
-    Begun,
-    /// It has [settled already](Qp::presume), and the entry has its new wait.
-    Presumed,
-    /// It has done so, and should keep its turn.
-    PresumedNearlySent,
-}
-
-/// The slots of the QPs that a step has visited, NIC after NIC.
-#[derive(Default)]
-pub(crate) struct Visited {
-    pub unsettled: Vec<u32>,
-    /// Those that have [settled already](Qp::presume).
-    pub presumed: Vec<u32>,
 }
 
 impl Lane {
@@ -289,7 +269,7 @@ impl Lane {
         let is_bundle = qp.is_bundle();
         self.bundles += u32::from(is_bundle);
         self.members += u32::from(qp.control.members);
-        self.entries.insert(index, Entry { wait, qp: qp.slot, visit: Visit::None, is_bundle });
+        self.entries.insert(index, Entry { wait, qp: qp.slot, is_visited: false, is_bundle });
     }
 
     /// Adds the QPs that send in this step to `senders`.
@@ -327,7 +307,7 @@ impl Lane {
         let (mut wanted, beside_round) = (capacity * span.length, self.share_beside_round(cx));
         // Returns how many bytes the link still wants, if the QP of this entry sends.
         let mut invite = |entry: &mut Entry, turns| {
-            entry.visit = Visit::Begun;
+            entry.is_visited = true;
             cx.ahead.advance();
             let qp = &mut qps[entry.qp as usize];
             let mut allowance = qp.prepare((turns, &span), completions, cx)?;
@@ -365,38 +345,25 @@ impl Lane {
         self.turn = index as u32;
     }
 
-    /// Lets the QPs offer the bytes that they have `sent` to the links, for this step or for a `round`.
+    /// Lets the QPs offer the bytes that they have `sent` to the links, for this step or for a `round`. Their slots
+    /// are added to the `visited`.
     #[inline]
     pub fn offer(
         &mut self,
         (round, sent): (Option<usize>, f64),
         qps: &mut [Qp],
-        visited: &mut Visited,
+        visited: &mut Vec<u32>,
         cx: &mut Context<'_>,
     ) {
         self.planned_until = round.map_or(0, |round| self.rounds.begin(round, sent, cx));
         let candidates = self.candidates();
         for entry in &mut self.entries[candidates] {
-            let watch = &entry.wait.watch;
-            if entry.visit == Visit::None
-                && !watch.is_reached(self.class, cx, |queue| queue.next_head.get())
-            {
-                continue;
-            }
-            cx.ahead.advance();
-            let qp = &mut qps[entry.qp as usize];
-            qp.offer(round, self.members, cx);
-            if (!watch.is_set() & (qp.link == self.link))
-                && let Some(sends_at) = qp.presume(cx)
-            {
-                entry.wait.sends_at = sends_at.max(self.planned_until);
-                let keeps_turn = (entry.wait.sends_at == 0) & qp.is_nearly_sent(self.in_step);
-                entry.visit = if keeps_turn { Visit::PresumedNearlySent } else { Visit::Presumed };
-                self.sent_until = self.sent_until.max(qp.sent_until);
-                visited.presumed.push(entry.qp);
-            } else {
-                entry.visit = Visit::Begun;
-                visited.unsettled.push(entry.qp);
+            entry.is_visited = entry.is_visited
+                || entry.wait.watch.is_reached(self.class, cx, |queue| queue.next_head.get());
+            if entry.is_visited {
+                visited.push(entry.qp);
+                cx.ahead.advance();
+                qps[entry.qp as usize].offer(round, self.members, cx);
             }
         }
     }
@@ -430,19 +397,10 @@ impl Lane {
         }
         for index in self.candidates().rev() {
             let entry = &mut self.entries[index];
-            match std::mem::take(&mut entry.visit) {
-                visit @ (Visit::Presumed | Visit::PresumedNearlySent)
-                    if qps[entry.qp as usize].confirm(cx) =>
-                {
-                    is_busy |= entry.wait.sends_at == 0;
-                    keeper =
-                        if visit == Visit::PresumedNearlySent { Some(entry.qp) } else { keeper };
-                    continue;
-                }
-                Visit::None if !entry.wait.watch.is_reached(self.class, cx, |it| it.head.get()) => {
-                    continue;
-                }
-                _ => {}
+            if !std::mem::take(&mut entry.is_visited)
+                && !entry.wait.watch.is_reached(self.class, cx, |queue| queue.head.get())
+            {
+                continue;
             }
             let qp = &mut qps[entry.qp as usize];
             self.watching -= u32::from(entry.wait.watch.is_set());

@@ -20,7 +20,6 @@
 //!
 //! A port whose QPs meet only calm queues does all this once for a whole `round` of up to 100 µs, and then sleeps.
 //!
-//! A QP that last found its links clear settles as it sends, and the fourth phase only checks that they still are (`qp/presuming`).
 //! A `sweep` orders the NICs of a shard, and prefetches for them.
 //!
 //! In a large run, one message stands for all channels of a peer (`joins`), and its QPs that share a route are stepped as one (`spread`).

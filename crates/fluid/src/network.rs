@@ -164,12 +164,6 @@ impl<'a> Network<'a> {
         &self.links.all[link as usize]
     }
 
-    /// Returns whether a `round_trip` comes near the timeout of any QP.
-    #[inline]
-    pub fn may_be_late(&self, round_trip: Picos) -> bool {
-        2 * round_trip > self.shortest_timeout
-    }
-
     /// Returns whether telemetry must tell the moments of a step apart. A small run with incasts has the shortest step instead.
     #[inline]
     pub fn splits_steps_for_telemetry(&self) -> bool {

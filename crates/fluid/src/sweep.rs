@@ -8,7 +8,6 @@ use std::ops::Range;
 
 use crate::context::Context;
 use crate::domain::Domain;
-use crate::lane::Visited;
 use crate::nic::{Nic, Visits};
 use crate::qp::Qp;
 
@@ -33,9 +32,8 @@ pub(crate) struct Sweep {
 struct Member {
     domain: u32,
     host: u32,
-    /// Its part of the expected slots or, once it has sent, of the unsettled ones.
+    /// Its part of the expected slots or, once it has sent, of the visited ones.
     slots: Range<usize>,
-    presumed: Range<usize>,
 }
 
 impl Member {
@@ -66,8 +64,7 @@ impl Sweep {
         cx.ahead.clear();
         self.members.clear();
         self.expected.clear();
-        self.visits.slots.unsettled.clear();
-        self.visits.slots.presumed.clear();
+        self.visits.slots.clear();
         self.begun = 0;
     }
 
@@ -80,8 +77,7 @@ impl Sweep {
         domains: &mut [Domain],
         cx: &mut Context<'_>,
     ) {
-        let member =
-            |host| Member { domain: index as u32, host: host as u32, slots: 0..0, presumed: 0..0 };
+        let member = |host| Member { domain: index as u32, host: host as u32, slots: 0..0 };
         domains[index].for_each_sender(cx.step.until, |host| self.members.push(member(host)));
         if !is_last && self.members.len() < self.begun + MIN_IN_A_ROW {
             return;
@@ -91,11 +87,9 @@ impl Sweep {
                 self.prefetch_for_sending(domains, cx);
             }
             if let Some(member) = self.members.get_mut(self.begun.wrapping_sub(STAGES)) {
-                let ends = |it: &Visited| [it.unsettled.len(), it.presumed.len()];
-                let starts = ends(&self.visits.slots);
+                let first = self.visits.slots.len();
                 domains[member.domain as usize].send(member.host as usize, &mut self.visits, cx);
-                let ends = ends(&self.visits.slots);
-                [member.slots, member.presumed] = [0, 1].map(|it| starts[it]..ends[it]);
+                member.slots = first..self.visits.slots.len();
             }
             self.begun += 1;
         }
@@ -147,18 +141,14 @@ impl Sweep {
         if let Some(member) = in_stage(1) {
             let nic = member.nic(domains);
             nic.prefetch_lanes(true, cx);
-            cx.ahead.extend(&self.visits.slots.unsettled[member.slots.clone()], &nic.qps);
+            cx.ahead.extend(&self.visits.slots[member.slots.clone()], &nic.qps);
         }
         if let Some(member) = in_stage(4) {
-            cx.ahead.advance_to(self.visits.slots.unsettled.len() - member.slots.start);
-            let (qps, presumed) = (&member.nic(domains).qps, &self.visits.slots.presumed);
-            presumed[member.presumed.clone()]
-                .iter()
-                .for_each(|&it| qps[it as usize].prefetch_links());
+            cx.ahead.advance_to(self.visits.slots.len() - member.slots.start);
         }
         if let Some(member) = in_stage(5) {
             let completions = &member.nic(domains).completions;
-            member.for_each_qp(&self.visits.slots.unsettled, domains, |qp| {
+            member.for_each_qp(&self.visits.slots, domains, |qp| {
                 qp.prefetch_arrival(completions, cx)
             });
         }

@@ -20,7 +20,7 @@ use crate::completions::Completions;
 use crate::context::{Context, Post};
 use crate::directory::Directory;
 use crate::joins::JoinId;
-use crate::lane::{Lane, Visited};
+use crate::lane::Lane;
 use crate::qp::Qp;
 use crate::routing::Address;
 use crate::spread::Spread;
@@ -62,7 +62,8 @@ pub(crate) struct Nic {
 pub(crate) struct Visits {
     /// The senders of the current link.
     senders: Vec<Sender>,
-    pub slots: Visited,
+    /// The slots of the QPs that the step has visited, NIC after NIC.
+    pub slots: Vec<u32>,
 }
 
 /// QPs that carry messages in turn.

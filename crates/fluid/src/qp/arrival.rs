@@ -9,7 +9,6 @@ use crate::clock::{NEVER, Picos};
 use crate::completions::{Completion, Completions};
 use crate::context::{Context, Delivery};
 use crate::joins::PieceDelivery;
-use crate::network::Network;
 
 impl Qp {
     /// Ends a step: moves the QP's bytes, delivers its messages and sends feedback on its way.
@@ -77,7 +76,7 @@ impl Qp {
 
     /// Returns before when the QP cannot send, once this step has ended.
     #[inline]
-    pub(super) fn sends_at(&self, cx: &Context<'_>) -> Picos {
+    fn sends_at(&self, cx: &Context<'_>) -> Picos {
         let mut sends_at = self.recovery.as_ref().map_or(NEVER, |it| it.next_event());
         if self.sent < self.end {
             // A QP that uses credit asks for it in every step.
@@ -89,11 +88,6 @@ impl Qp {
             };
         }
         sends_at
-    }
-
-    #[inline]
-    pub(super) fn unloaded_round_trip(&self, net: &Network<'_>) -> Picos {
-        self.route.there(net.packet) + self.route.back
     }
 
     /// Returns when the QP's bytes in queues next move.
@@ -138,7 +132,7 @@ impl Qp {
     ) {
         let (net, step) = (cx.net, cx.step);
         let [wait, ahead] = [passage.wait, passage.wait_ahead].map(|it| it as i64 as u64);
-        let unloaded = self.unloaded_round_trip(net);
+        let unloaded = self.route.there(net.packet) + self.route.back;
         let (from, until) = (times.0 + ahead + unloaded, times.1 + ahead + unloaded);
         self.arrived += bytes;
         cx.arrived_bytes += bytes;
@@ -147,7 +141,7 @@ impl Qp {
             self.ack_class.map_or(0, |it| self.transit.wait_of_acks(&self.route.acks, it, cx));
         self.queueing = passage.wait + ack_wait as i64 as f32;
         let round_trip = unloaded + wait + ack_wait;
-        if net.may_be_late(round_trip) {
+        if 2 * round_trip > net.shortest_timeout {
             self.note_if_late(round_trip, cx);
         }
         if self.reads_acks {

@@ -15,7 +15,6 @@ pub(crate) mod lag;
 mod next;
 mod pacer;
 mod prefetching;
-mod presuming;
 mod probe;
 mod recovery;
 mod rerouting;

@@ -131,7 +131,7 @@ impl Transit {
     /// Offers each link of `route` the bytes that should reach it, if the NIC has `sent` so many.
     #[inline]
     pub fn offer(&mut self, route: &[LinkId], class: u8, sent: u64, cx: &mut Context<'_>) {
-        (self.is_uneven, self.may_pause, self.is_for_round) = (false, false, false);
+        (self.is_uneven, self.may_pause) = (false, false);
         if sent == 0 && self.held == 0 {
             return;
         }
@@ -144,15 +144,6 @@ impl Transit {
             return self.offer_unevenly((route, hops), class, sent, cx);
         }
         route[1..].iter().for_each(|&link| cx.offer(link, class, Span::STEP, sent));
-    }
-
-    /// Returns whether all links have been offered the bytes that the NIC has sent, no queue holds others, and none was
-    /// congested when the QP last looked.
-    #[inline]
-    pub fn looks_clear(&self) -> bool {
-        (self.held == 0)
-            & (self.is_for_round | !self.is_uneven)
-            & self.congested.union(self.congested_for_acks).is_empty()
     }
 
     /// Offers the links of `route` the bytes that the NIC has `sent` for the rest of a `round`.
