@@ -25,7 +25,7 @@ The cells are millions. The first three columns are all of `hall-crowded-short`,
 
 Collectives have nearly all of them. In the first column the experts' all-to-alls have 40%, the dense job's rings 33% and the experts' rings 15%. In the last, the dense job's rings have 70%. Reads, checkpoints and background traffic have 2% in the first.
 
-**We expected many visits to be needless, and 1% to 4% are.** A QP that waits is not visited, and one at a steady rate on calm links already has one visit for a round. A message has 3 to 7 visits.
+**We expected many visits to be needless, and at most 4% are.** A QP that waits is not visited, and one at a steady rate on calm links already has one visit for a round. A message has 3 to 7 visits.
 Every other visit moves another number of bytes than the last, because a turn has passed, a message has ended, or feedback has changed a rate. Fewer visits would take longer rounds or turns, or larger bundles, which are approximations.
 
 ## What one costs
