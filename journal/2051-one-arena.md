@@ -36,6 +36,14 @@ With one arena, threads waited for its locks in 0.2% of the samples on seven thr
 With that, the first 15 ms under three schemes on five threads took **4.75 GB in place of 6.63**, and 463 CPU seconds in place of 456. The allocator's functions had 1.0% of `kestrel-real` on twelve threads, against 0.9%.
 **It has not been timed on 32 free cores.** `_RJEM_MALLOC_CONF=narenas:8` brings the arenas back for such a trial, but only the first then keeps its pages.
 
+We had not tuned to `hall-512-scattered`. Its first 60 ms under `hpcc` and `trimmed` ran on three threads, three builds side by side. The later two have frame pointers. It gained memory and no time.
+
+| | CPU seconds of three tries | Peak, MB |
+|---|---|---|
+| Before this work | 114, 121, 126 | 595 to 645 |
+| After it, with eight arenas | 118, 126, 138 | 485 to 515 |
+| After it, with one | 112, 124, 125 | 413 to 419 |
+
 Commands other than `run` may be idle for long, so they still give large pieces back at once.
 
 ## What failed, and what was not built
