@@ -63,16 +63,18 @@ impl MeanCores {
 pub struct BatchPace {
     of_all: Pace,
     cores: MeanCores,
-    /// Each run that has told of its work, by its id.
+    /// Each run under way that has told of its work, by its id.
     runs: HashMap<usize, RunPace>,
+    /// How many such runs have ended, and the sum of their core-seconds.
+    ended: (usize, f64),
     has_runs_elsewhere: bool,
 }
 
 #[derive(Debug, Clone)]
 struct RunPace {
     work: Work,
-    /// The time that it needs on the cores that it has had, unless it has ended.
-    seconds_left: Option<f64>,
+    /// The time that it needs on the cores that it has had.
+    seconds_left: f64,
 }
 
 impl BatchPace {
@@ -93,15 +95,15 @@ impl BatchPace {
             RunStage::Running(_) => {
                 let told = run.so_far.and_then(|it| Some((it.work?, it.seconds_left)));
                 let Some((work, seconds_left)) = told else { return };
-                let seconds_left = seconds_left.or(Some(0.0));
+                let seconds_left = seconds_left.unwrap_or_default();
                 let before = self.runs.insert(run.id, RunPace { work, seconds_left });
                 // A run's work goes back with it to a checkpoint, and begins anew when it goes on with packets.
                 self.cores.add(now, before.map_or(0.0, |it| (work.done - it.work.done).max(0.0)));
             }
             RunStage::Done | RunStage::Failed | RunStage::Interrupted => {
-                self.runs
-                    .entry(run.id)
-                    .and_modify(|it| (it.work.left, it.seconds_left) = (0.0, None));
+                if let Some(RunPace { work, .. }) = self.runs.remove(&run.id) {
+                    self.ended = (self.ended.0 + 1, self.ended.1 + work.done + work.left);
+                }
             }
         }
     }
@@ -112,16 +114,17 @@ impl BatchPace {
     /// batch takes as long as its slowest run. The geometric mean of the two times is off by the least factor.
     fn by_work(&self, now: Duration, counts: RunCounts) -> Option<Duration> {
         let RunCounts { total, done, failed, reused, .. } = counts;
-        if 2 * self.runs.len() < total.saturating_sub(reused) {
+        let known = self.runs.len() + self.ended.0;
+        if 2 * known < total.saturating_sub(reused) {
             return None;
         }
-        let under_way = || self.runs.values().filter_map(|it| it.seconds_left);
-        let others = total.saturating_sub(done + failed + under_way().count());
-        let works = || self.runs.values().map(|it| it.work);
-        let usual = works().map(|it| it.done + it.left).sum::<f64>() / self.runs.len() as f64;
-        let left = works().map(|it| it.left).sum::<f64>() + others as f64 * usual;
-        let shared = self.cores.time_for(left, now)?.as_secs_f64();
-        let slowest = under_way().filter(|_| self.has_runs_elsewhere).fold(shared, f64::max);
+        let sum = |of: fn(&Work) -> f64| self.runs.values().map(|it| of(&it.work)).sum::<f64>();
+        let usual = (sum(|it| it.done + it.left) + self.ended.1) / known as f64;
+        let others = total.saturating_sub(done + failed + self.runs.len());
+        let shared =
+            self.cores.time_for(sum(|it| it.left) + others as f64 * usual, now)?.as_secs_f64();
+        let own = self.runs.values().filter(|_| self.has_runs_elsewhere).map(|it| it.seconds_left);
+        let slowest = own.fold(shared, f64::max);
         Duration::try_from_secs_f64((shared * slowest).sqrt()).ok()
     }
 }

@@ -78,7 +78,7 @@ pub fn sweeps(args: &Args) -> Outcome {
 fn attach(remote: &Remote, cluster: &Path, id: &str, out: Option<&Path>) -> Outcome {
     let sweep = remote.call(&FindSweep { id: id.to_owned() })?;
     let (bar, should_stop) = (BatchBar::new(), &stop_on_signals().map_err(Failure::incomplete)?);
-    let control = BatchControl { on_progress: &|progress| bar.show(progress.counts), should_stop };
+    let control = BatchControl { on_progress: &|progress| bar.show(progress), should_stop };
     let (outline, outcomes) = remote.attach(&sweep, &control)?;
     drop(bar);
     let table = Table { manifest: &outline, outcomes: &outcomes };

@@ -4,12 +4,14 @@ mod ended;
 mod runs;
 
 use std::io::{IsTerminal, Write};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use fabric_bench::search::SearchProgress;
 use fabric_bench::search::advice::Outcome;
-use fabric_bench::{Progress, RunCounts, RunProgress, RunStage};
+use fabric_bench::{Progress, RunCounts};
+use fabric_report::so_far::time_left;
+use fabric_study::BatchPace;
 use indicatif::{HumanDuration, MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
 
 use runs::{Lines, RunBars};
@@ -88,17 +90,10 @@ impl Layout {
         if progress.search.is_some() && !matches!(self, Self::Search(_)) {
             *self = Self::Search(SearchBar::new());
         }
-        match (self, progress.run) {
-            (Self::Search(bar), _) => bar.show(progress),
-            (Self::OneBar(_), Some(RunProgress { stage: RunStage::Running(_), .. })) => {}
-            (Self::OneBar(bar), _) => {
-                let bar = bar.get_or_insert_with(BatchBar::new);
-                if let Some(step) = progress.step {
-                    bar.show_step(step);
-                }
-                bar.show(progress.counts);
-            }
-            (Self::BarPerRun(bars), _) => bars.show(progress),
+        match self {
+            Self::Search(bar) => bar.show(progress),
+            Self::OneBar(bar) => bar.get_or_insert_with(BatchBar::new).show(progress),
+            Self::BarPerRun(bars) => bars.show(progress),
         }
     }
 }
@@ -171,33 +166,66 @@ impl SearchBar {
 }
 
 /// One bar for a whole batch of runs. It goes from the screen when it is dropped.
-pub struct BatchBar(ProgressBar);
+pub struct BatchBar {
+    bar: ProgressBar,
+    began: Instant,
+    pace: Mutex<BatchPace>,
+}
 
 impl BatchBar {
     pub fn new() -> Self {
-        let style = ProgressStyle::with_template("{prefix}{wide_bar} {msg}, {eta:>4} left");
+        let style = ProgressStyle::with_template("{prefix}{wide_bar} {msg}");
         let bar = ProgressBar::no_length().with_style(style.expect("the template is valid"));
-        Self(bar.with_finish(ProgressFinish::AndClear))
+        let bar = bar.with_finish(ProgressFinish::AndClear);
+        Self { bar, began: Instant::now(), pace: Mutex::default() }
+    }
+
+    pub fn show(&self, progress: &Progress<'_>) {
+        self.show_at(self.began.elapsed(), progress);
+    }
+
+    fn show_at(&self, now: Duration, progress: &Progress<'_>) {
+        if let Some(step) = progress.step {
+            self.show_step(step);
+        }
+        let left = self.pace().time_left(now, progress);
+        // Runs that were done before took no time, so they are left out of the bar.
+        let RunCounts { total, done, reused, failed, .. } = progress.counts;
+        self.bar.set_length(total.saturating_sub(reused) as u64);
+        self.bar.set_position((done + failed).saturating_sub(reused) as u64);
+        let left = left.map(|it| format!(", {}", time_left(it.as_secs_f64()))).unwrap_or_default();
+        self.bar.set_message(format!("{}{left}", progress.counts));
     }
 
     /// Shows which step of a search the batch is. Without a terminal there is no bar, so each step
     /// gets a line on standard error instead.
     fn show_step(&self, step: &str) {
         let prefix = format!("{step} ");
-        if self.0.prefix() != prefix {
-            self.0.set_prefix(prefix);
-            self.0.reset_eta();
-            if self.0.is_hidden() {
+        if self.bar.prefix() != prefix {
+            self.bar.set_prefix(prefix);
+            *self.pace() = BatchPace::default();
+            if self.bar.is_hidden() {
                 _ = writeln!(std::io::stderr(), "{step}.");
             }
         }
     }
 
-    /// Runs that were done before took no time, so they are left out of the bar and its estimate.
-    pub fn show(&self, progress: RunCounts) {
-        let RunCounts { total, done, reused, failed, .. } = progress;
-        self.0.set_length(total.saturating_sub(reused) as u64);
-        self.0.set_position((done + failed).saturating_sub(reused) as u64);
-        self.0.set_message(progress.to_string());
+    fn pace(&self) -> MutexGuard<'_, BatchPace> {
+        self.pace.lock().expect("drawing does not panic")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_bar_has_the_time_left_of_its_batch() {
+        let bar = BatchBar::new();
+        for done in [1, 2] {
+            let counts = RunCounts { total: 12, done, ..RunCounts::default() };
+            bar.show_at(Duration::from_secs(60 * done as u64), &counts.into());
+        }
+        assert_eq!(bar.bar.message(), "2 of 12 runs done, about 10 min left");
     }
 }

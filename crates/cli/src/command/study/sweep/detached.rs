@@ -81,7 +81,7 @@ pub fn leave_terminal() -> Result<(), Failure> {
 
 pub fn watch(sweep: &SweepHandle) -> Outcome {
     let bar = BatchBar::new();
-    let status = sweep.wait(|counts| bar.show(counts))?;
+    let status = sweep.wait(|counts| bar.show(&counts.into()))?;
     drop(bar);
     super::print_ending(&status)
 }
