@@ -182,6 +182,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1601 [The round against the release](1601-the-round-against-the-release.md)
 - 1890 [Reading what was written](1890-reading-what-was-written.md)
 - 1891 [One limit on memory, and a watch on it](1891-one-limit-on-memory.md)
+- 2051 [One arena, and leaner windows](2051-one-arena.md)
+- 2052 [The start and the end of a comparison](2052-the-start-and-the-end-of-a-comparison.md)
 
 ## The fluid and sampled engines
 
@@ -264,6 +266,17 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1731 [An interval that may miss one time in twenty decides nothing](1731-no-narrow-widths.md)
 - 1732 [What was never validated is unsure](1732-what-was-never-validated.md)
 - 1733 [What sure marks cost, and what is left to measure](1733-what-sure-marks-cost.md)
+- 2000 [Where the time goes on a crowded hall](2000-where-the-time-goes-on-a-crowded-hall.md)
+- 2001 [Compiler settings gain nothing on the fluid pass](2001-compiler-settings-for-the-fluid-pass.md)
+- 2010 [The roofline of the fluid pass's visits](2010-the-roofline-of-visits.md)
+- 2011 [Cheaper visits](2011-cheaper-visits.md)
+- 2020 [What links, queues and routes cost in the fluid pass](2020-links-without-atomics.md)
+- 2030 [The cost of congestion control in the fluid pass](2030-the-cost-of-congestion-control.md)
+- 2031 [Backlogs of reads](2031-backlogs-of-reads.md)
+- 2040 [What a message costs in the fluid pass](2040-what-a-message-costs-in-the-fluid-pass.md)
+- 2050 [Around the pass and the windows](2050-around-the-pass-and-the-windows.md)
+- 2060 [Packets for what is unsure](2060-packets-for-what-is-unsure.md)
+- 2061 [The time left, in core-seconds](2061-the-time-left-in-core-seconds.md)
 
 ## Metrics, verdicts, causes and pages
 

@@ -209,6 +209,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A sampled run on a large fabric took five times its estimate](sampled-run-on-a-large-fabric-takes-five-times-its-estimate.md)
 - [A report ignored `FABRIC_BENCH_MEMORY`](sampled-run-that-goes-on-with-packets-overruns-the-memory-setting.md)
 - [A run with `until` was refused for the memory of its whole load](short-run-with-until-is-refused-for-the-memory-of-the-whole-load.md)
+- [A run that was stopped near the limit on memory was ended by its own checkpoint](run-stopped-for-memory-is-ended-by-its-own-checkpoint.md)
 
 ## The fluid and sampled engines
 
@@ -375,6 +376,8 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [The slowest token got the width of the mean token](slowest-token-gets-the-width-of-the-mean-token.md)
 - [The widths of halls ignored the scheme's parameters](widths-of-halls-ignore-the-schemes-parameters.md)
 - [A sampled read time got a sure pass, however far its windows disagreed](sampled-read-gets-a-sure-pass-however-far-its-windows-disagree.md)
+- [Estimates shared a NIC by bytes, so small messages never queued](estimates-share-a-nic-by-bytes-so-small-messages-never-queue.md)
+- [Under NSCC, fluid reads beside an all-to-all were 25 times too slow, and surely failed](fluid-nscc-reads-on-the-qps-of-an-all-to-all-are-25-times-too-slow.md)
 
 ## Metrics, verdicts, causes and pages
 
@@ -563,6 +566,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [The worst seed was shown as exact beside estimated seeds](worst-seed-is-shown-as-exact-beside-estimated-seeds.md)
 - [`compare` left out a scenario's only scheme in silence](compare-says-nothing-differs-if-the-scenario-has-another-scheme.md)
 - [`serve` overflowed its stack on a deeply nested stored scenario](serve-overflows-its-stack-on-a-nested-scenario.md)
+- [One nanosecond split an unfair incast into two fair ones](one-nanosecond-splits-an-incast-and-its-fairness-passes.md)
 
 ## Sweeps, searches and advice
 
@@ -804,6 +808,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A server with ports from `nic1` lost its GPUs if it lacked a cable](server-with-ports-from-nic1-that-lacks-a-cable-loses-its-gpus.md)
 - [A switch with fewer cables than slices was exported with part of its shared headroom](export-gives-a-switch-part-of-its-shared-headroom.md)
 - [A server that lacks a cable was exported with its later NICs shifted](server-without-one-cable-is-exported-with-its-nics-shifted.md)
+- [`calibrate` fitted the repetition of a test that it had left out](calibrate-fits-a-repeated-test-that-it-left-out-the-first-time.md)
 
 ## Python, the library and plug-ins
 
@@ -1146,6 +1151,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A run waited a minute for memory beside an idle worker](run-waits-a-minute-for-memory-beside-an-idle-worker.md)
 - [SIGUSR1 to all of a worker's processes crashed its runs](sigusr1-to-all-of-a-workers-processes-crashes-its-runs.md)
 - [Runs that another program killed for memory failed for good](runs-that-another-program-kills-for-memory-fail.md)
+- [A backup lacked results if servers were added while it ran](backup-lacks-results-if-servers-are-added-while-it-runs.md)
 
 ## The live fabric
 
@@ -1289,6 +1295,11 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A sender's slow disk failed a message after a short outage, if a second message followed it](slow-disk-fails-a-message-whose-query-it-holds-up.md)
 - [If `--place` put a rack and its spines on one machine, a replacement for it delivered the load again](load-is-delivered-twice-if-a-machine-has-a-rack-and-its-spines.md)
 - [A live host hung up on its healthy switch when every cable was long](live-host-hangs-up-on-a-long-cable.md)
+- [`check` called a machine's own record out of order after a sender on another machine had restarted](check-calls-a-machines-record-out-of-order-after-down-and-up.md)
+- [A joint record forgot the overflows that another machine had recorded before it lost a disk](joint-record-forgets-the-overflows-of-another-machines-lost-disk.md)
+- [A rack on two machines ran its load while both were cut off, and their replacements delivered it again](load-is-delivered-twice-if-a-rack-on-two-machines-is-replaced.md)
+- [A joint record counted the last deliveries of a rack that was cut off, and its replacement delivered them again](replacement-delivers-again-what-a-joint-record-has-counted.md)
+- [On a slow disk, a NIC refused for its machine's note although another host had proved its journal old](slow-disk-lets-a-nics-note-speak-before-another-hosts-evidence.md)
 
 ## Tests, builds, reviews and documents
 
