@@ -203,6 +203,11 @@ impl WindowTask {
     pub fn is_span(&self) -> bool {
         self.bounds.is_some()
     }
+
+    /// Returns the seconds that one core is expected to take for it.
+    pub fn seconds(&self) -> f64 {
+        crate::cost::seconds_of_window(self.cost)
+    }
 }
 
 /// Names it in a worker's log.

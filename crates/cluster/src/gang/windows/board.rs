@@ -73,6 +73,8 @@ pub(crate) struct Ticket {
     pub threads: usize,
     /// How many more it deserves than its taker has free.
     pub missing: usize,
+    /// The cost that each of a span's threads should have at most. It is infinite for any other window.
+    pub cost_per_thread: f64,
     pub source: Option<Source>,
 }
 
@@ -179,7 +181,7 @@ impl<T: Clone> Board<T> {
         });
         let (.., number, source) =
             choices.min_by(|a, b| a.0.cmp(&b.0).then(b.1.total_cmp(&a.1)))?;
-        let window = self.windows.get_mut(&number)?;
+        let (in_pass, window) = (self.cost_per_core_in_pass(), self.windows.get_mut(&number)?);
         let deserved = many_helpers.map_or(threads_for(window.cost, cost_per_core), |_| free_cores);
         let threads = deserved.min(free_cores.max(1));
         // Any other window has ended before further cores could help it.
@@ -189,7 +191,14 @@ impl<T: Clone> Board<T> {
         self.totals.copies += 1;
         window.copies.insert(self.last_number, copy);
         Some((
-            Ticket { window: number, copy: self.last_number, threads, missing, source },
+            Ticket {
+                window: number,
+                copy: self.last_number,
+                threads,
+                missing,
+                cost_per_thread: in_pass,
+                source,
+            },
             window.task.clone(),
         ))
     }
@@ -208,7 +217,7 @@ impl<T: Clone> Board<T> {
                 *copy = WindowCopy::new(copy.threads, now, copy.helper.map(|it| it.0), copy.source);
             }
             News::InSpan { done, threads } => {
-                (copy.done, copy.threads) = (done.min(MOST_DONE), threads.max(1));
+                (copy.done, copy.threads) = (done.clamp(copy.done, MOST_DONE), threads.max(1));
             }
             News::Simulating | News::Done(_) => {}
         }
@@ -295,11 +304,16 @@ impl<T: Clone> Board<T> {
     /// The work that each core has left, if all are to end together.
     fn cost_per_core(&self) -> f64 {
         let left: f64 = self.windows.values().map(|window| window.cost).sum();
-        let in_pass = self.work_of_run.map_or(f64::INFINITY, |it| it * SHARE_OF_RUN_FOR_A_SPAN);
+        let in_pass = self.cost_per_core_in_pass();
         // A pass that waits for spans has more to come.
         let has_all =
             if self.has_spans { self.totals.pass_ended.is_some() } else { self.is_awaited };
-        (if has_all { left.min(in_pass) } else { in_pass }) / self.cores as f64
+        if has_all { in_pass.min(left / self.cores as f64) } else { in_pass }
+    }
+
+    fn cost_per_core_in_pass(&self) -> f64 {
+        self.work_of_run.map_or(f64::INFINITY, |it| it * SHARE_OF_RUN_FOR_A_SPAN)
+            / self.cores as f64
     }
 
     /// Only helpers that are at work and are being heard count.

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use fabric_engine::{CoreShare, SpareCores};
 
@@ -28,6 +29,9 @@ struct Window {
     /// Those of them that its share has brought to the pool.
     began_with: usize,
     deserved: usize,
+    most: usize,
+    /// When it next deserves twice as many, and how long it then has until the time after.
+    overdue: Option<(Instant, Duration)>,
 }
 
 /// The cores of one window.
@@ -45,8 +49,26 @@ impl Growing {
     pub fn begin(&self, cores: usize, deserved: usize, most: usize) -> Cores {
         let Holdings { windows, begun, .. } = &mut *self.holdings();
         *begun += 1;
-        windows.insert(*begun, Window { cores, began_with: cores, deserved });
+        windows.insert(*begun, Window { cores, began_with: cores, deserved, most, overdue: None });
         Cores { number: *begun, share: self.pool.share(cores, most) }
+    }
+
+    /// Says in what time the window with these `cores` should end. A span may take many times its cost, as when it catches up. So
+    /// it deserves twice as many cores after that time, and again after each further half of it.
+    pub fn allow(&self, cores: &Cores, time: Option<Duration>) {
+        if let Some(window) = self.holdings().windows.get_mut(&cores.number) {
+            window.overdue = time.and_then(|it| Some((Instant::now().checked_add(it)?, it / 2)));
+        }
+    }
+
+    /// Raises what the windows deserve that are overdue `now`.
+    pub fn note_overdue(&self, now: Instant) {
+        for window in self.holdings().windows.values_mut() {
+            if let Some((at, further)) = window.overdue.as_mut().filter(|it| it.0 <= now) {
+                *at += *further;
+                window.deserved = (2 * window.deserved.max(1)).min(window.most);
+            }
+        }
     }
 
     /// Returns how many more cores the windows deserve.
@@ -102,6 +124,17 @@ mod tests {
         assert_eq!(windows.each_ref().map(|it| it.share.cores()), [2, 4, 2]);
         assert_eq!(windows.map(|it| growing.end(it)), [2, 4, 2]);
         assert_eq!(growing.pool.total(), 0);
+    }
+
+    #[test]
+    fn a_span_that_is_overdue_lacks_ever_more_cores() {
+        let growing = Growing::default();
+        growing.allow(&growing.begin(1, 1, 6), Some(Duration::from_secs(100)));
+        let lacking = [90, 110, 140, 160, 210].map(|seconds| {
+            growing.note_overdue(Instant::now() + Duration::from_secs(seconds));
+            growing.lacking()
+        });
+        assert_eq!(lacking, [0, 1, 1, 3, 5]);
     }
 
     #[test]

@@ -80,6 +80,7 @@ impl Helper<'_> {
                 if under_way.load(Relaxed) > 0 {
                     busy_at = Instant::now();
                 }
+                growing.note_overdue(Instant::now());
                 let free_cores = growing.top_up(idle_cores.take(usize::MAX));
                 growing.use_idle(self.worker_idles.load(Relaxed));
                 let demand = (has_spans && under_way.load(Relaxed) > 0).then(|| growing.lacking());
@@ -92,7 +93,8 @@ impl Helper<'_> {
                 }
                 let asked =
                     (Instant::now() < stays_until).then(|| self.ask(&dial, free_cores, &states));
-                let Some(Ok((mut leader, Order { task, threads, missing, .. }))) = asked else {
+                let Some(Ok((mut leader, Order { task, threads, missing, allowed, .. }))) = asked
+                else {
                     (self.free)(free_cores);
                     if built.get().is_none() {
                         break;
@@ -107,6 +109,7 @@ impl Helper<'_> {
                 let begins_with = limits.threads(threads, free_cores);
                 let most = limits.most(&task, begins_with);
                 let cores = growing.begin(begins_with, most.min(threads + missing), most);
+                growing.allow(&cores, allowed);
                 has_spans = task.is_span();
                 idle_cores.give(free_cores - begins_with);
                 under_way.fetch_add(1, Relaxed);

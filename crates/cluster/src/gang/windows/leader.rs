@@ -386,8 +386,13 @@ impl Shared {
         ticket: Ticket,
         Posted { task, start, .. }: &Posted,
     ) -> io::Result<Sample> {
-        let Ticket { threads, missing, source, .. } = ticket;
-        wire::send(stream, &Order { task: task.clone(), threads, missing, start: *start, source })?;
+        let Ticket { threads, missing, cost_per_thread, source, .. } = ticket;
+        let allowed =
+            Duration::try_from_secs_f64(task.seconds() / task.cost() * cost_per_thread).ok();
+        wire::send(
+            stream,
+            &Order { task: task.clone(), threads, missing, allowed, start: *start, source },
+        )?;
         loop {
             match wire::receive(stream)? {
                 News::Done(result) => return Ok(*result),

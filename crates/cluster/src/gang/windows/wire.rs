@@ -39,6 +39,8 @@ pub(super) struct Order {
     pub threads: usize,
     /// So many more of the helper's cores are to go to it as they become free.
     pub missing: usize,
+    /// The time in which a span should end.
+    pub allowed: Option<Duration>,
     pub start: Hash,
     /// Where to get that state, unless the helper has it.
     pub source: Option<Source>,
