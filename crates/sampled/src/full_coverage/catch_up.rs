@@ -59,7 +59,6 @@ pub(super) fn totals(window: &OpenWindow<'_>) -> (Counters, u64, Time) {
 }
 
 /// The units that were behind when the others were left out, and how far all had come by then.
-#[derive(Clone)]
 struct Earlier<'a> {
     lagging: &'a BTreeSet<Unit>,
     progress: Progress,
@@ -112,11 +111,12 @@ impl CatchUp<'_> {
                     let result = WindowResult { transmissions, ..WindowResult::default() };
                     return Ok(Some((CaughtUp { progress, state, totals }, result)));
                 };
-                let (is_first, now) = (earlier.is_none(), Earlier { lagging: &lagging, progress });
-                return match is_first {
-                    true => self.leave_out_others(&kept, packets, &end, now),
-                    false => self.go_on_with((&kept, 0), packets, &end, now),
-                };
+                return self.go_on_with(
+                    &kept,
+                    packets,
+                    end,
+                    Earlier { lagging: &lagging, progress },
+                );
             }
             let patience = if may_await_timeout { 1 } else { PATIENCE_WITHOUT_DROPS };
             let latest = self.fluid.progress.now + overlap * (MAX_OVERLAPS_APART * patience);
@@ -174,30 +174,12 @@ impl CatchUp<'_> {
         (staying > 0 && staying * HOSTS_FOR_EACH_KEPT <= with_work().count()).then_some(kept)
     }
 
-    /// Goes on from the `end` of the window of all hosts with only the `kept` ones. A rank may stall then, because its packets wait
-    /// for a rank that the fluid model did not need. The whole loads of the laggards then go on from the same `end`.
-    fn leave_out_others(
+    /// Goes on from the `end` of a window with only the `kept` hosts.
+    fn go_on_with(
         &mut self,
         kept: &FxHashSet<NodeId>,
         packets: &mut Packets<'_>,
-        end: &WindowEnd,
-        earlier: Earlier<'_>,
-    ) -> Simulated<CaughtUp> {
-        let (ledger, step) = (packets.ledger.clone(), self.step);
-        if let Some(caught_up) = self.go_on_with((kept, 0), packets, end, earlier.clone())? {
-            return Ok(Some(caught_up));
-        }
-        (packets.ledger, self.step) = (ledger, step);
-        let kept = laggards::with_their_loads(kept, earlier.lagging, &self.experiment.fabric);
-        self.go_on_with((&kept, u64::MAX), packets, end, earlier)
-    }
-
-    /// Goes on from the `end` of a window with only the `kept` hosts, and leaves out more after so many `transmissions`.
-    fn go_on_with(
-        &mut self,
-        (kept, transmissions): (&FxHashSet<NodeId>, u64),
-        packets: &mut Packets<'_>,
-        end: &WindowEnd,
+        end: WindowEnd,
         earlier: Earlier<'_>,
     ) -> Simulated<CaughtUp> {
         let (Self { experiment, cores, control, .. }, lagging) = (&*self, earlier.lagging);
@@ -208,22 +190,22 @@ impl CatchUp<'_> {
         });
         let is_lagging = |first_id| lagging.contains(&Unit::Collective(first_id));
         let (hosts, left_out): (Vec<_>, Vec<_>) =
-            end.state.hosts.iter().partition(|it| kept.contains(&it.runner.host()));
-        let start = HandOver { now: end.state.now, hosts: hosts.into_iter().cloned().collect() };
+            end.state.hosts.into_iter().partition(|it| kept.contains(&it.runner.host()));
+        let start = HandOver { now: end.state.now, hosts };
         let carried = packets.ledger.carried.extract_if(|key, _| !is_lagging(key.0));
         let carried = FxHashMap::from_iter(carried);
         packets.ledger.end_delivered(&start);
         let rest = checked(experiment, |to_check| {
             let mut window = OpenWindow::new(experiment, (&start, start.now), cores, control);
             packets.run_until(&mut window, start.now, to_check)?;
-            self.go_on(packets, (window, to_check), transmissions, Some(earlier))
+            self.go_on(packets, (window, to_check), 0, Some(earlier))
         })?;
         let Some((mut caught_up, mut result, _)) = rest else { return Ok(None) };
         packets.ledger.carried.retain(|key, _| is_lagging(key.0));
         packets.ledger.carried.extend(carried);
         let hosts = &mut caught_up.state.hosts;
         hosts.retain(|it| kept.contains(&it.runner.host()));
-        hosts.extend(left_out.into_iter().cloned());
+        hosts.extend(left_out);
         hosts.sort_unstable_by_key(|it| it.runner.host());
         result.transmissions += end.transmissions;
         Ok(Some((caught_up, result)))

@@ -9,7 +9,6 @@ use fabric_model::Fabric;
 use fabric_model::hand_over::HandOver;
 use fabric_model::ids::{MessageId, NodeId};
 use fabric_model::workload::launch_of;
-use itertools::Itertools;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::units::Unit;
@@ -27,32 +26,14 @@ pub(super) fn hosts_of(
         let own = all.filter(|it| lagging.contains(&Unit::Message(it.id.0)));
         own.map(|it| (it.id.0, [host.runner.host(), it.dst]))
     }));
-    let mut all = FxHashSet::<NodeId>::default();
+    let (topology, mut domains) = (&fabric.topology, FxHashSet::default());
     for &unit in lagging {
         let hosts = match unit {
             Unit::Collective(id) => launch_of(&fabric.loads, MessageId(id))?.communicator.hosts(),
             Unit::Writes(_) => &unit.load(&fabric.loads)?.hosts[..],
             Unit::Message(id) => posted.get(&id)?,
         };
-        all.extend(hosts);
+        domains.extend(hosts.iter().map(|&it| domain_of(it, topology)));
     }
-    Some(with_domains(all, fabric))
-}
-
-/// Returns the `kept` hosts, and all that are in a load with one of the `lagging` units.
-pub(super) fn with_their_loads(
-    kept: &FxHashSet<NodeId>,
-    lagging: &BTreeSet<Unit>,
-    fabric: &Fabric,
-) -> FxHashSet<NodeId> {
-    let loads = lagging.iter().filter_map(|it| it.load(&fabric.loads)).unique_by(|it| it.first_id);
-    with_domains(loads.flat_map(|it| it.hosts.iter()).chain(kept).copied(), fabric)
-}
-
-fn with_domains(
-    hosts: impl IntoIterator<Item = NodeId>,
-    Fabric { topology, .. }: &Fabric,
-) -> FxHashSet<NodeId> {
-    let domains = FxHashSet::from_iter(hosts.into_iter().map(|it| domain_of(it, topology)));
-    topology.hosts().filter(|&it| domains.contains(&domain_of(it, topology))).collect()
+    Some(topology.hosts().filter(|&it| domains.contains(&domain_of(it, topology))).collect())
 }

@@ -57,20 +57,18 @@ pub(super) struct Work {
 }
 
 /// The units that an engine has worked on, at one instant.
-#[derive(Clone)]
 pub(super) struct Progress {
     pub now: Time,
     pub units: FxHashMap<Unit, Work>,
 }
 
 /// The slices of one collective on one connection.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(super) struct Carried {
     pub slices: Option<Slices>,
     pub delivered: Time,
 }
 
-#[derive(Clone)]
 pub(super) struct Ledger<'a> {
     fabric: &'a Fabric,
     from: Time,

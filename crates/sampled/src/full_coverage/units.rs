@@ -31,7 +31,6 @@ impl Unit {
 }
 
 /// Finds the units of messages.
-#[derive(Clone)]
 pub(super) struct Units<'a> {
     loads: &'a [Load],
     /// A direct-mapped cache of the ids of collectives.
