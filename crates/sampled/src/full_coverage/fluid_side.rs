@@ -113,6 +113,8 @@ impl FluidSide {
         let slack = (fabric.settings.packet.payload.0 * PACKETS_OF_SLACK) as i64;
         let is_behind = |&(unit, fluid): &(&Unit, &Work)| match progress.units.get(unit) {
             _ if is_gathering(*unit, fluid, &fabric.loads) => false,
+            // Packets begin in the model's state, so what they have no trace of was over by then. Only the model's records came later.
+            None if !fluid.is_under_way && fluid.began <= self.start.now => false,
             None => fluid.bytes > 0 || !fluid.is_under_way,
             Some(own) if !own.is_under_way => false,
             Some(_) if !fluid.is_under_way && unit.is_of_training(&fabric.loads) => true,

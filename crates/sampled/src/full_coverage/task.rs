@@ -243,6 +243,8 @@ mod tests {
     use fabric_model::units::Time;
     use fabric_scenario::{Request, Scenario};
 
+    use super::super::ledger::Work;
+    use super::super::units::Unit;
     use super::*;
 
     /// Does a span of 2 ms in which the packets' `host` sends nothing for 20 ms, and returns what that takes with the hosts that have
@@ -272,6 +274,33 @@ mod tests {
             assert!(result.broken_promises.is_empty(), "{:?}", result.broken_promises);
             span
         })
+    }
+
+    #[test]
+    fn no_span_waits_for_a_collective_that_was_over_at_its_hand_over() {
+        let text = "topology = { kind = 'star', hosts = 4 }
+            training = [{ ranks = 4, bytes = '1MiB', iterations = 20, compute = '50us' }]";
+        let request = Request { text: Some(text.to_owned()), ..Request::default() };
+        let experiment = &Scenario::load(&request).unwrap().build("dcqcn", 1).unwrap();
+        let (cores, should_stop) = (&CoreShare::fixed(1), &false.into());
+        let from = Time::ZERO + GRAIN * 10;
+        let bounds =
+            Bounds { from, next: Some(from + GRAIN * 4), overlap: GRAIN, work_of_run: 1.0 };
+        let replay = Replay { fluid: Fluid::new(experiment).unwrap(), threads: cores, should_stop };
+        let mut side = FluidSide::of(replay, bounds, &experiment.fabric).unwrap().unwrap();
+        side.start.split_units(&experiment.fabric);
+        // This is all that the fluid model's ledger had of such an all-to-all in `hall-16k`.
+        let any = *side.progress.units.values().next().unwrap();
+        let trace = Work { bytes: 0, is_under_way: false, ranks: 0, began: from, ..any };
+        let first = Unit::Collective(experiment.fabric.loads[0].first_id.0);
+        assert!(side.progress.units.insert(first, trace).is_none());
+
+        let (fluid, control) = (&side, &RunControl { on_progress: &|_| {}, should_stop });
+        let own =
+            Try { experiment, bounds, fluid, cores, control, share_with_all_hosts: f64::INFINITY };
+        let simulated = checked(experiment, |to_check| own.simulate(&mut None, to_check));
+        let ((_, catching_up), ..) = simulated.unwrap().expect("it has not diverged");
+        assert!(catching_up.time < GRAIN * 4, "{catching_up:?}");
     }
 
     #[test]
