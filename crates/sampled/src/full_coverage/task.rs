@@ -223,7 +223,9 @@ impl fmt::Display for WindowTask {
 impl Sample {
     /// Says for a worker's log how much work it has been, if it is that of a span.
     pub fn work_of_span(&self) -> Option<String> {
-        let Some(Outcome::Output { catching_up, .. }) = &self.packets.of_span else { return None };
+        let Outcome::Output { catching_up, .. } = self.packets.of_span.as_ref()? else {
+            return Some("no result: the engines diverged, so a packet run begins".to_owned());
+        };
         let CatchingUp { time, transmissions, alone } = catching_up;
         let [all, late] = [self.packets.transmissions, *transmissions].map(|it| it / 1_000_000);
         let millis = time.as_nanos() as f64 / 1e6;
