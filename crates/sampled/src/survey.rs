@@ -41,6 +41,8 @@ pub(crate) struct Operation {
     pub sender: NodeId,
     pub receiver: NodeId,
     pub bytes: Bytes,
+    /// The payload of all its messages.
+    pub payload: Bytes,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,9 +112,11 @@ impl Survey {
                     sender: src,
                     receiver: message.dst,
                     bytes: Bytes::ZERO,
+                    payload: Bytes::ZERO,
                 };
                 let operation = self.operations.entry(part).or_insert(first);
                 operation.span = operation.span.joined(span);
+                operation.payload += message.bytes;
                 if operation.receiver == message.dst {
                     operation.bytes += message.bytes;
                 }

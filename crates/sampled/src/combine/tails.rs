@@ -45,8 +45,11 @@ pub(super) fn estimate(
 ) -> Option<Range> {
     let (loads, percent) = operations_of((tag, metric), run);
     let is_finished_in = |sample: &&Sample| {
-        let progress = |it: &Operation| sample.packets.progress.get(&it.part);
-        loads.iter().flatten().all(|it| progress(it).is_some_and(|it| !it.is_unfinished))
+        // A write that waits for ACKs before it posts more blocks has no message that is unfinished.
+        loads.iter().flatten().all(|operation| {
+            let progress = sample.packets.progress.get(&operation.part);
+            progress.is_some_and(|it| !it.is_unfinished && it.bytes >= operation.payload.0 as i64)
+        })
     };
     let worst = |of: &dyn Fn(&[Operation]) -> Option<f64>| {
         loads.iter().filter_map(|it| of(it)).reduce(f64::max)

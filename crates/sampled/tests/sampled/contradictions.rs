@@ -50,6 +50,16 @@ fn cuts_that_lower_the_target_rate_can_move_the_tail_of_later_reads() {
 }
 
 #[test]
+fn a_write_whose_blocks_all_await_their_acks_is_not_finished() {
+    let text =
+        "topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 4, rate = '400Gbps' }
+        writes = [{ clients = '0', servers = '8-15', bytes = '256MiB', block = '8KiB' }]";
+    let figure = run_under("dcqcn", text, &[]).metrics.get(WriteMax).unwrap();
+    let [low, high] = interval(&run_under("dcqcn", text, SAMPLED), WriteMax);
+    assert!((low..=high).contains(&figure), "{low} to {high} for {figure}");
+}
+
+#[test]
 fn a_queue_that_is_shorter_than_a_step_can_mark() {
     let text = "seed = 910326
         topology = { kind = 'clos', hosts_per_leaf = 4, leaves = 8, spines = 4, core = 4, pods = 2, rate = '100Gbps' }
