@@ -1,6 +1,6 @@
 //! Shares the links of one NIC among its QPs for one step.
 //!
-//! A NIC serves its QPs in turn, so each sends equally many packets unless its own limits allow fewer. The shares
+//! A NIC serves its QPs in turn, so each gets an equal share unless its own limits allow less. The shares
 //! change whenever a message is posted or has been sent, and those times are exact within the step.
 
 use crate::classes::{self, ByClass};
@@ -14,8 +14,7 @@ pub(crate) struct Sender {
     qp: u32,
 
     class: u8,
-    stride: u8,
-    /// See [`Qp::weight`].
+    /// For how many QPs it sends: its members, and the others whose turn it is not.
     weight: f64,
     /// The highest rate and the most bytes that the QP may still send.
     max_rate: f64,
@@ -37,8 +36,7 @@ impl Sender {
             qp: qp.slot,
 
             class: qp.class,
-            stride: turns.stride,
-            weight: qp.weight(turns.stride, cx),
+            weight: f64::from(qp.control.members) * f64::from(turns.stride),
             max_rate: allowance.rate,
             allowed: allowance.bytes,
             ready_at: (posted_at.max(allowance.from) - cx.step.from) as i64 as f64,
@@ -66,7 +64,6 @@ impl Sender {
         qp: &mut Qp,
         (now, step): (f64, &Step),
         (others, packet_time): (u32, f64),
-        cx: &Context<'_>,
     ) {
         // Packets take turns, so a message that ends among others is done before their turns. That
         // moves the channels of a ring apart, until they no longer compete.
@@ -76,7 +73,6 @@ impl Sender {
             Some((at, left)) => (at.saturating_sub(step.from) as i64 as f64, left as i64 as f64),
             None => (f64::INFINITY, 0.0),
         };
-        self.weight = qp.weight(self.stride, cx);
     }
 }
 
@@ -130,7 +126,7 @@ pub(crate) fn run(
             if sender.left < 0.5 {
                 share.in_turn = share.in_turn.saturating_sub(1);
                 let turns = (share.in_turn, cx.net.packet as i64 as f64 / capacity);
-                sender.end_message(&mut qps[sender.qp as usize], (next, step), turns, cx);
+                sender.end_message(&mut qps[sender.qp as usize], (next, step), turns);
             }
             if sender.allowed < 0.5 {
                 sender.ready_at = f64::INFINITY;

@@ -15,7 +15,7 @@ use crate::board::LinkId;
 use crate::clock::{NEVER, Picos, Step};
 use crate::completions::Completions;
 use crate::context::Context;
-use crate::qp::{Qp, Turns, Wait};
+use crate::qp::{Allowance, Qp, Turns, Wait};
 use crate::round::Rounds;
 
 /// How QPs take turns in a lane that meets no queue, and in one that does. `stride` is the most that it may
@@ -163,14 +163,6 @@ impl Lane {
         self.rounds.spare(self.capacity, cx.step.from)
     }
 
-    /// Returns the rate of each QP, if a round has filled the link. Short messages may be sent meanwhile, but must keep to that.
-    #[inline]
-    fn share_beside_round(&self, cx: &Context<'_>) -> Option<f64> {
-        self.rounds
-            .fills(self.capacity, cx.step.from)
-            .then(|| self.capacity / f64::from(self.members))
-    }
-
     /// Returns the longest round that the lane can plan now, if any.
     #[inline]
     pub fn choose_round(
@@ -304,19 +296,14 @@ impl Lane {
         let (count, turns, waiting) =
             (self.entries.len(), self.turns(span, cx), self.taking_turns());
         let has_steady_bundles = self.has_steady_bundles() && most == f64::INFINITY;
-        let (mut wanted, beside_round) = (capacity * span.length, self.share_beside_round(cx));
+        let mut wanted = capacity * span.length;
         // Returns how many bytes the link still wants, if the QP of this entry sends.
         let mut invite = |entry: &mut Entry, turns| {
             entry.is_visited = true;
             cx.ahead.advance();
             let qp = &mut qps[entry.qp as usize];
-            let mut allowance = qp.prepare((turns, &span), completions, cx)?;
-            allowance.bytes = least(allowance.bytes, most);
-            if let Some(rate) = beside_round
-                && let Some(weight) = qp.weight_if_short(turns.stride, cx)
-            {
-                allowance.rate = least(allowance.rate, rate * weight);
-            }
+            let allowance = qp.prepare((turns, &span), completions, cx)?;
+            let allowance = Allowance { bytes: least(allowance.bytes, most), ..allowance };
             wanted -= senders.push_mut(Sender::new(qp, allowance, turns, cx)).sure_bytes(&span);
             Some(wanted)
         };
@@ -368,19 +355,6 @@ impl Lane {
         }
     }
 
-    /// Gives the next turn to a `qp` that has just had one. It may have short messages for a long time, and so then
-    /// moves to the place whose turn it is. Otherwise the same few QPs would follow it in every step.
-    fn keep_turn(&mut self, qp: &Qp, cx: &Context<'_>) {
-        let index = self.entries.iter().take_while(|it| it.qp != qp.slot).count();
-        if qp.weight_if_short(1, cx).is_none() {
-            self.turn = index as u32;
-            return;
-        }
-        let entry = self.entries.remove(index);
-        self.turn -= u32::from(index < self.turn as usize);
-        self.entries.insert(self.turn as usize, entry);
-    }
-
     /// Ends the step, and returns when any QP next has something to do. A QP that has gone to another link
     /// is put among the `moved`.
     #[inline]
@@ -429,7 +403,7 @@ impl Lane {
             }
         }
         if let Some(slot) = keeper.filter(|_| self.turns(cx.step, cx).senders == 1) {
-            self.keep_turn(&qps[slot as usize], cx);
+            self.turn = self.entries.iter().take_while(|it| it.qp != slot).count() as u32;
         }
         if cx.net.ack_share > MIN_ACK_SHARE {
             self.acks = cx.acks_for(self.reverse) as f32;

@@ -49,17 +49,11 @@ impl Rounds {
         (capacity - taken).max(capacity * MIN_SPARE)
     }
 
-    /// Returns whether the current round fills a link of this `capacity`.
-    #[inline]
-    pub fn fills(&self, capacity: f64, now: Picos) -> bool {
-        self.spare(capacity, now) <= capacity * MIN_SPARE
-    }
-
     /// Returns before when a new message of so many `bytes` must not be sent.
     #[inline]
     pub fn admits_at(&self, bytes: f64, capacity: f64, cx: &Context<'_>) -> Picos {
         let spare = self.spare(capacity, cx.step.from);
-        let must_wait = self.fills(capacity, cx.step.from) && bytes > spare * cx.step.length;
+        let must_wait = spare <= capacity * MIN_SPARE && bytes > spare * cx.step.length;
         if must_wait { self.ends_at } else { 0 }
     }
 

@@ -23,7 +23,6 @@ mod sending;
 mod telemetry;
 mod transit;
 mod unasked;
-mod weight;
 
 use std::collections::VecDeque;
 

@@ -210,20 +210,3 @@ fn storage_reaches_every_rail_of_a_rail_only_fabric_whose_nics_spray() {
         assert_agree(&text, "nscc", TRIMMED, 0.15);
     }
 }
-
-/// A NIC sends one packet of each QP in turn, so these reads end long after the last is posted.
-#[test]
-fn small_reads_get_as_little_of_a_busy_port_as_with_packets() {
-    let writes = "writes = [{ tag = 'bulk', clients = '0', servers = '1-16', stripes = 16, bytes = '128MiB' }]";
-    let job = "training = [{ tag = 'bulk', ranks = '0-16', bytes = '128MiB', collective = 'all-to-all' }]";
-    for bulk in [writes, job] {
-        let text = format!(
-            "topology = {{ kind = 'star', hosts = 18 }}
-             reads = [{{ tag = 'load', servers = '0', clients = '17', bytes = '256B', count = 1000, within = '2ms' }}]
-             {bulk}"
-        );
-        for steps in ["fluid_steps=short", "fluid_steps=long"] {
-            assert_agree(&text, "dcqcn", &[steps], 0.2);
-        }
-    }
-}

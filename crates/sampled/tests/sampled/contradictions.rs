@@ -698,3 +698,18 @@ fn small_reads_can_find_room_at_a_port_that_the_fluid_model_fills() {
         assert_held(scheme, text, ReadP50);
     }
 }
+
+#[test]
+fn slowdowns_of_small_reads_beside_an_all_to_all_are_those_of_a_port_with_room() {
+    let text = "topology = { kind = 'star', hosts = 18 }
+        training = [{ ranks = '0-16', bytes = '128MiB', collective = 'all-to-all' }]
+        reads = [{ tag = 'small', servers = '0', clients = '17', bytes = '256B', count = 2000, within = '4ms' }]";
+    let key = MetricKey::of_load("small", SlowdownP50);
+    for scheme in ["hpcc", "powertcp"] {
+        let figure = run_under(scheme, text, &[]).metrics.get(&key).unwrap();
+        for engine in [FLUID, SAMPLED] {
+            let [low, high] = interval(&run_under(scheme, text, engine), key.clone());
+            assert!((low..=high).contains(&figure), "{engine:?}: {low} to {high} for {figure}");
+        }
+    }
+}

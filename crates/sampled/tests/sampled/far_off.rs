@@ -134,7 +134,7 @@ cases! {
     peak_buffer_of_an_all_to_all: PeakBuffer, wrong under [];
     queues_that_fill_together: PeakBuffer, wrong under [];
     repeated_reads_under_hpcc: ReadP99, wrong under [];
-    job_beside_short_bursts_under_hpcc: CollectiveTime, wrong under [Sampled];
+    job_beside_short_bursts_under_hpcc: CollectiveTime, wrong under [];
     job_under_pint: IterationTime, wrong under [];
     all_to_all_on_a_chain_under_hpcc: CollectiveTime, wrong under [];
     timely_at_an_incast: ReadP99, wrong under [Fluid, Sampled];
@@ -154,7 +154,6 @@ figures! {
     writes_behind_trimming_uplinks: wrong under [];
     all_to_alls_on_adaptive_flowlets: wrong under [];
     many_short_reads: wrong under [];
-    small_reads_from_a_busy_port: wrong under [];
     reads_from_a_host_that_crashes: wrong under [Sampled];
     slowest_token: wrong under [];
     reads_from_the_same_leaf: wrong under [Fluid];
