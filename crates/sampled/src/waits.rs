@@ -53,9 +53,7 @@ struct Drift {
 
 impl Drift {
     /// Adds a message that has this span of its `own`. Returns how much sooner and how much later it can end.
-    ///
-    /// Its packets are `shorter` than full ones by that factor, which can cost it as much of a busy port.
-    fn add(&mut self, own: Span, error: f64, shorter: f64) -> [Duration; 2] {
+    fn add(&mut self, own: Span, error: f64) -> [Duration; 2] {
         let (from, lost) = ((own.from + self.round_trip).min(own.until), 1.0 - 1.0 / error);
         let (idle, wait) = (from - self.busy.until, self.busy.until - from);
         if from > self.busy.until {
@@ -65,7 +63,7 @@ impl Drift {
         let service = own.until - self.busy.until;
         let sooner = (from - self.busy.from).scaled(error - 1.0).min(wait);
         let later = self.lag.saturating_sub(wait.scaled(lost));
-        self.lag += service.scaled(shorter - 1.0 + lost);
+        self.lag += service.scaled(lost);
         self.busy.until = self.busy.until.max(own.until);
         [sooner, later]
     }
@@ -125,10 +123,7 @@ impl Waits {
                     busy: Span { from: Time::ZERO, until: Time::ZERO },
                     lag: Duration::ZERO,
                 });
-                let bytes = message.bytes.0.max(1);
-                let shorter =
-                    bytes.next_multiple_of(fabric.settings.packet.payload.0) as f64 / bytes as f64;
-                let [sooner, later] = drift.add(span, error, shorter);
+                let [sooner, later] = drift.add(span, error);
                 times.least_ns =
                     times.least_ns.min(span.length().saturating_sub(sooner).as_nanos());
                 times.most_ns = times.most_ns.max((span.length() + later).as_nanos());
