@@ -699,17 +699,32 @@ fn small_reads_can_find_room_at_a_port_that_the_fluid_model_fills() {
     }
 }
 
+/// Asserts that the intervals of both engines hold the median slowdown that the load `small` has with packets.
+#[track_caller]
+fn assert_slowdown_held(scheme: &str, text: &str) {
+    let key = MetricKey::of_load("small", SlowdownP50);
+    let figure = run_under(scheme, text, &[]).metrics.get(&key).unwrap();
+    for engine in [FLUID, SAMPLED] {
+        let [low, high] = interval(&run_under(scheme, text, engine), key.clone());
+        assert!((low..=high).contains(&figure), "{engine:?}: {low} to {high} for {figure}");
+    }
+}
+
 #[test]
 fn slowdowns_of_small_reads_beside_an_all_to_all_are_those_of_a_port_with_room() {
     let text = "topology = { kind = 'star', hosts = 18 }
         training = [{ ranks = '0-16', bytes = '128MiB', collective = 'all-to-all' }]
         reads = [{ tag = 'small', servers = '0', clients = '17', bytes = '256B', count = 2000, within = '4ms' }]";
-    let key = MetricKey::of_load("small", SlowdownP50);
     for scheme in ["hpcc", "powertcp"] {
-        let figure = run_under(scheme, text, &[]).metrics.get(&key).unwrap();
-        for engine in [FLUID, SAMPLED] {
-            let [low, high] = interval(&run_under(scheme, text, engine), key.clone());
-            assert!((low..=high).contains(&figure), "{engine:?}: {low} to {high} for {figure}");
-        }
+        assert_slowdown_held(scheme, text);
     }
+}
+
+#[test]
+fn short_reads_beside_a_round_build_no_backlog() {
+    let text = "fluid_steps = 'long'
+        topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 4 }
+        writes = [{ tag = 'bulk', clients = '0', servers = '1-4', stripes = 4, bytes = '32MiB' }]
+        reads = [{ tag = 'small', servers = '0', clients = '20-23', bytes = '2048B', count = 4102, within = '2688us' }]";
+    assert_slowdown_held("dcqcn", text);
 }
