@@ -12,7 +12,6 @@ The fluid pass follows the reads and writes of each QP as if it were slower and 
 
 - A slower QP falls behind while the fluid one is busy, and catches up while it is idle. So only a QP that is busy for over half of the time drifts far.
 - A faster one can be rid of the whole wait, but no more than it has gained since the QP was last idle.
-- Short packets [get less of a busy port](bugs/estimates-share-a-nic-by-bytes-so-small-messages-never-queue.md), and lose nothing at one that has room. So the faster QP gains their factor too.
 
 An operation gets only what it inherits from before it was posted, since the width covers its own time. A percentile is now taken over all operations, and not only over those that wait. A run with one load has no such allowance, since no other traffic decides its share.
 
@@ -22,9 +21,11 @@ An operation gets only what it inherits from before it was posted, since the wid
 | A gap that takes both ends away | No overloaded QP could then surely fail |
 | ACKs that cover 16 KiB in the fluid model | It mends only NSCC, and needs new widths. It was not built |
 
+At first the faster QP also gained the factor by which its packets are shorter than full ones. That went when [the fluid model's weights of short messages were undone](bugs/estimates-share-a-nic-by-bytes-so-small-messages-never-queue.md).
+
 ## The result
 
-Four ranks of an all-to-all answer reads of 4 kB. The cells are medians in µs, with the fluid engine's intervals.
+Four ranks of an all-to-all answer reads of 4 kB. The cells are medians in µs, with the fluid engine's intervals. The last column was measured with those weights, which changed the share of these reads by 2%.
 
 | Scheme and reads | Packets | Before | After |
 |---|--:|---|---|
@@ -51,5 +52,5 @@ An error is the logarithm of the distance from three packet runs. No interval mi
 
 ## What is left
 
-- A port that has room in the fluid model and is full with packets would hide a backlog of short packets. None of 56 runs, under 14 schemes and with both lengths of steps, had that.
-- The slowdowns of flows and of background messages have no such allowance.
+- [A backlog of short packets](bugs/estimates-share-a-nic-by-bytes-so-small-messages-never-queue.md) is not allowed for, since their QP is hardly ever busy in the fluid model.
+- No slowdown has such an allowance, nor has any figure of flows or of background messages.
