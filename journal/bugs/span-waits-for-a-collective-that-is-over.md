@@ -14,6 +14,7 @@ We think that only the last ACK of a forwarded message was under way at the hand
 ## Fix
 
 A unit that the fluid model began before the hand-over and has ended, and of which packets have no trace, is not waited for. Packets begin in that model's state, so it had nothing left for them to do.
+The span of `trimmed` now catches up in 2 ms.
 
 ## Test
 
