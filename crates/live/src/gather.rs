@@ -38,14 +38,14 @@ pub fn gather(folder: &Folder, plan: &Plan) -> Result<PathBuf> {
         let entries = event_log_of(folder, plan, node)?;
         event_logs += usize::from(entries.is_some());
         let mut entries = entries.unwrap_or_default();
-        end = entries.iter().map(Entry::at).fold(end, Time::max);
         if plan.can_load_be_taken_over() {
             let last_reported = StatusReport::read(folder, node).unwrap_or_default().now;
             recorded.relayed.extend(tentative::relayed(plan, node, &entries, last_reported));
         }
-        resent.take_copies(&mut entries);
-        let entries = recorded.extend(node, entries)?;
+        entries.retain(|entry| !matches!(entry, Entry::Bookmark { .. }));
+        let mut entries = recorded.extend(node, entries)?;
         end = entries.iter().map(Entry::at).fold(end, Time::max);
+        resent.take_copies(&mut entries);
         for entry in &entries {
             if let Entry::Started { build, .. } = entry {
                 builds.insert(build.clone());

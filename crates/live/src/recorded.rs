@@ -133,12 +133,24 @@ fn copies_in(folder: &Folder) -> Result<BTreeSet<PathBuf>> {
 }
 
 /// Joins what two machines have recorded of one node. A record keeps the last word on each message, so the
-/// history that ends later comes last, unless the other is a part of it.
+/// history that begins later comes last, unless the other is a part of it.
 fn union_of_histories(mut both: [Vec<Entry>; 2]) -> Vec<Entry> {
-    both.sort_by_cached_key(|entries| entries.iter().map(Entry::at).max());
+    both.sort_by_cached_key(|entries| (beginning(entries), entries.iter().map(Entry::at).max()));
     let [earlier, later] = both;
     let all = union(earlier, later.clone());
     if all.len() == later.len() { later } else { all }
+}
+
+/// The time at which the first process of a history joined the fabric. A replacement takes its time from the others, so
+/// it begins after its predecessor did, even if that ran on alone and ended later. A NIC may start at zero, and catch up
+/// before it takes up its load.
+fn beginning(entries: &[Entry]) -> Option<Time> {
+    let is_start = |it: &Entry| matches!(it, Entry::Started { .. });
+    // Copies may arrive before a node is switched on.
+    let switched_on = entries.iter().position(is_start).unwrap_or(0);
+    let first_life = entries[switched_on..].chunk_by(|_, next| !is_start(next)).next()?;
+    let resumed = first_life.iter().find(|it| matches!(it, Entry::Resumed { .. }));
+    resumed.or(first_life.first()).map(Entry::at)
 }
 
 /// Whether the summary of the record in `earlier` counts more of anything than that of the one in `new`.

@@ -26,8 +26,7 @@ pub(crate) struct Resent {
 impl Resent {
     /// Takes what its neighbours have sent out of a node's `entries`, which leaves what the node itself saw.
     pub fn take_copies(&mut self, entries: &mut Vec<Entry>) {
-        let is_sent = |entry: &mut Entry| matches!(entry, Entry::Copy(_) | Entry::Bookmark { .. });
-        for entry in entries.extract_if(.., is_sent) {
+        for entry in entries.extract_if(.., |it| matches!(it, Entry::Copy(_))) {
             if let Entry::Copy(record) = entry {
                 self.copies.extend(outcome_key(&record).map(|key| (key, record)));
             }

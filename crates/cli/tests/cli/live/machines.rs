@@ -200,3 +200,34 @@ fn a_joint_record_has_the_drops_that_another_machine_recorded_before_it_lost_the
         assert_eq!(drops_at(0), drops_at(1));
     }
 }
+
+#[test]
+fn a_joint_record_has_a_replacements_acknowledgements_although_its_predecessors_clock_ran_further()
+{
+    let options = "--place 2-3,5-7=0 --place 0-1,4=1 --pace 500us";
+    let machines = Machines::up(&format!("{TWO_RACKS}{STEADY_READS}"), 2, options);
+    machines.live.wait_for_simulated_time(100);
+    // The others' clocks must stand still, since the replacement takes its time from them.
+    machines.down(0);
+    machines.run_for(&[0, 1], 5000);
+    machines.join_on(0);
+    machines.replace_and_expect_each_once(&machines.deliveries(0));
+    let unfinished = |machine: usize| {
+        let export = format!("export machine-{machine}/record messages");
+        machines.live.test_dir.call(&export).exits(0).stdout.matches("unfinished").count()
+    };
+    assert_eq!(unfinished(0), unfinished(1));
+}
+
+#[test]
+fn a_record_keeps_the_deliveries_that_it_had_from_the_copies_on_a_disk_that_is_lost() {
+    let options = "--place 3=0 --place 0-2=1 --pace 200us";
+    let machines = Machines::up(&format!("{}{STEADY_READS}", star(3)), 2, options);
+    machines.run_for(&[0, 1], 300);
+    machines.down_all();
+    let earlier = machines.deliveries(0);
+    assert!(!earlier.is_empty());
+    fs::remove_dir_all(machines.live.test_dir.path("machine-0/nodes/3")).unwrap();
+    machines.down(0);
+    assert_eq!(machines.deliveries(0), earlier);
+}
