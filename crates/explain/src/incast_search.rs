@@ -82,7 +82,7 @@ fn find(run_index: &RunIndex, loads: &Loads) -> Result<(Vec<Incast>, Backoffs), 
         |row: &MessageRow| loads.may_be_in_listed_incast(row).then_some(row.priority.into());
     let listed = listed_incasts(run_index, priority_of)?;
     let containing = |message: &MessageRow, start_ns: u64| {
-        listed.get(&(message.dst, priority_of(message)?))?.iter().find_map(|in_order| {
+        listed.get(&(message.dst, priority_of(message)?))?.iter().rev().find_map(|in_order| {
             let next = in_order.get(in_order.partition_point(|it| *it.starts_ns.end() < start_ns));
             next.filter(|it| it.has(start_ns, message.bytes))
         })

@@ -69,7 +69,7 @@ const MAX_COUNTERS: usize = 1 << 22;
 /// What makes one incast of small messages, of which enough start at each of several instants.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum SmallMessages {
-    /// The instants that are close together, since their messages share the receiver's link.
+    /// The instants that are so close together that their messages share the receiver's link from the start.
     ByWindow,
     /// Each instant, so that each can be asked whether it has filled a queue.
     ByInstant,
@@ -111,7 +111,8 @@ impl ListedIncast {
         Self { receiver, starts_ns, min_bytes, instants_ns, senders, shares, shares_of_senders }
     }
 
-    /// Whether a message of its class and receiver belongs to it, if that starts then and has so many `bytes`.
+    /// Whether a message of its class and receiver belongs to it, if that starts then and has so many `bytes`. An incast of
+    /// small messages lacks those that one of large messages has, so that is asked first.
     pub fn has(&self, start_ns: u64, bytes: u64) -> bool {
         self.starts_ns.contains(&start_ns)
             && (self.min_bytes.is_some_and(|it| bytes >= it)
@@ -173,26 +174,16 @@ pub fn for_each_incast_by_class(
         if is_large || usize::from(counts[counter]) >= MIN_INCAST_SOURCES {
             place += 1;
             let bits = share(message).map_or(NO_SHARE, f64::to_bits);
-            candidates.push([
-                class_and_dst,
-                start_ns,
-                src.into(),
-                place << 1 | u64::from(is_large),
-                bits,
-            ]);
+            candidates.push([class_and_dst, start_ns, src.into(), place, bytes, bits]);
         }
     })?;
 
     for (both, rows) in &candidates.sort().iter().chunk_by(|&[it, ..]| it) {
         let (class, receiver) = ((both >> u32::BITS) as u32, both as u32);
         let least = min_bytes.get(&receiver).copied().unwrap_or(u64::MAX);
-        let starts = rows.map(|[_, at_ns, src, place, share]| Start {
-            at_ns,
-            src,
-            share,
-            is_large: place & 1 == 1,
-        });
-        staggered::for_each_burst(starts, small, |burst, is_small| {
+        let starts =
+            rows.map(|[_, at_ns, src, _, bytes, share]| Start { at_ns, src, share, bytes });
+        staggered::for_each_burst(starts, least, small, |burst, is_small| {
             visit(class, ListedIncast::of(receiver, (!is_small).then_some(least), burst));
         });
     }

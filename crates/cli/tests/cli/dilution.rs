@@ -293,6 +293,42 @@ fn an_incast_is_as_unfair_if_each_rack_has_its_own_instant() {
     }
 }
 
+/// Takes the senders, bytes and start of each group of messages to host 0. Hosts from 40 on share one uplink.
+fn worst_fairness(groups: &[(std::ops::Range<u32>, u64, u64)]) -> f64 {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['pfc-only']
+        topology = { kind = 'clos', leaves = 2, hosts_per_leaf = 40, spines = 1, leaf_uplinks = 1 }
+        switch.xoff = '50kB'
+        flows = [{ file = 'f.csv' }]",
+    );
+    let rows = groups.iter().flat_map(|(senders, bytes, at_ns)| {
+        senders.clone().map(move |src| format!("{src},0,{bytes},{at_ns}\n"))
+    });
+    test_dir.write("f.csv", format!("src,dst,bytes,start_ns\n{}", String::from_iter(rows)));
+    figures_of(&test_dir)["fairness_min"].as_f64().unwrap()
+}
+
+#[test]
+fn rounds_of_small_messages_do_not_merge_into_one_incast() {
+    let mut groups = vec![(1..9, 30_000, 0), (40..64, 30_000, 0)];
+    let alone = worst_fairness(&groups);
+    groups.extend((1..=200).map(|it| ([10..18, 20..28][it % 2].clone(), 1000, 8000 * it as u64)));
+    let followed = worst_fairness(&groups);
+    assert!(alone < 0.8 && (followed - alone).abs() < 0.05, "{alone} and {followed}");
+    assert!(worst_fairness(&[(1..9, 64, 0), (10..18, 10_000, 9000)]) > 0.95);
+}
+
+#[test]
+fn one_small_message_does_not_split_an_incast_of_large_ones() {
+    for far in [40..64, 40..47] {
+        let mut groups = vec![(1..8, 1_000_000, 0), (far, 1_000_000, 1)];
+        let alone = worst_fairness(&groups);
+        groups.push((8..9, 20_000, 0));
+        let beside = worst_fairness(&groups);
+        assert!(alone < 0.97 && (beside - alone).abs() < 0.01, "{alone} and {beside}");
+    }
+}
+
 #[test]
 fn a_quick_job_does_not_hide_the_slow_iterations_of_a_training_load() {
     let test_dir = TestDir::with_scenario(

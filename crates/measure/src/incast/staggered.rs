@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use fabric_records::{PortRow, Table};
 use itertools::Itertools;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{MIN_INCAST_SOURCES, SmallMessages};
 
@@ -33,8 +33,7 @@ pub(super) struct Start {
     pub src: u64,
     /// The bits of its [share](super::share).
     pub share: u64,
-    /// Whether it has its receiver's [`min_bytes`].
-    pub is_large: bool,
+    pub bytes: u64,
 }
 
 /// The messages of one incast in order of time, and the instants at which even small ones count.
@@ -68,7 +67,7 @@ impl Window {
     }
 }
 
-/// Gathers the incasts of one size of message.
+/// Gathers the incasts of large messages.
 #[derive(Default)]
 struct Search {
     window: Window,
@@ -98,36 +97,99 @@ impl Search {
     }
 }
 
-/// Takes the `starts` of one receiver's messages, in order of time and source. Every window with enough different sources
-/// is part of an incast, and windows that overlap are part of the same one. But if enough sources start together that
-/// have all just started before, they begin another.
+fn has_enough_sources<'a>(in_order: impl IntoIterator<Item = &'a Start>) -> bool {
+    in_order.into_iter().map(|it| it.src).dedup().count() >= MIN_INCAST_SOURCES
+}
+
+/// Gathers the incasts of instants that have enough sources only with their small messages.
+struct SmallSearch {
+    min_bytes: u64,
+    small: SmallMessages,
+    /// The instants whose large messages may yet become part of an incast of large ones.
+    undecided: VecDeque<Vec<Start>>,
+    burst: Burst,
+    /// The sources and the bytes of that burst.
+    sources: FxHashSet<u64>,
+    bytes: u64,
+}
+
+impl SmallSearch {
+    /// Takes out of an `instant` those of its messages that the incast of `large` ones has.
+    fn leave_to(large: &Burst, instant: &mut Vec<Start>, min_bytes: u64) {
+        let has = |at_ns| large.starts.binary_search_by_key(&at_ns, |it| it.at_ns).is_ok();
+        instant.retain(|it| it.bytes < min_bytes || !has(it.at_ns));
+    }
+
+    /// Decides the instants that start before `until_ns`. `large` is the latest incast of large messages.
+    fn decide(&mut self, until_ns: u64, large: &Burst, visit: &mut impl FnMut(Burst, bool)) {
+        let is_due = |it: &mut Vec<Start>| it.first().is_none_or(|it| it.at_ns < until_ns);
+        while let Some(mut instant) = self.undecided.pop_front_if(is_due) {
+            Self::leave_to(large, &mut instant, self.min_bytes);
+            if !has_enough_sources(&instant) {
+                continue;
+            }
+            let bytes = instant.iter().map(|it| it.bytes).fold(0, u64::saturating_add);
+            if !self.is_joined_by(&instant, bytes) {
+                self.end_burst(visit);
+            }
+            self.bytes = self.bytes.saturating_add(bytes);
+            self.sources.extend(instant.iter().map(|it| it.src));
+            self.burst.instants_ns.push(instant[0].at_ns);
+            self.burst.starts.append(&mut instant);
+        }
+    }
+
+    /// An `instant` with so many `bytes` is as good as simultaneous with the burst if it has another source, and follows
+    /// the burst's start sooner than the receiver's links could carry either of them, and within a window.
+    fn is_joined_by(&self, instant: &[Start], bytes: u64) -> bool {
+        let Some(first) = self.burst.starts.first() else { return false };
+        let in_window = self.min_bytes as f64 * MIN_INCAST_SOURCES as f64 / 2.0;
+        let windows = (bytes.min(self.bytes) as f64 / in_window).min(1.0);
+        self.small == SmallMessages::ByWindow
+            && (instant[0].at_ns - first.at_ns) as f64 <= windows * WINDOW_NS as f64
+            && instant.iter().any(|it| !self.sources.contains(&it.src))
+    }
+
+    fn end_burst(&mut self, visit: &mut impl FnMut(Burst, bool)) {
+        if !self.burst.starts.is_empty() {
+            visit(std::mem::take(&mut self.burst), true);
+        }
+        (self.sources, self.bytes) = Default::default();
+    }
+}
+
+/// Takes the `starts` of one receiver's messages, in order of time and source. Every window in which enough different sources
+/// start messages of `min_bytes` is part of an incast, and windows that overlap are part of the same one. But if enough sources
+/// start together that have all just started before, they begin another.
 ///
-/// Small messages do not join large ones of another instant. Each incast is given with whether it is one of small messages.
+/// Of the messages that this leaves, enough that start at one instant are an incast of small messages. Each incast is given
+/// with whether it is one of those.
 pub(super) fn for_each_burst(
     starts: impl Iterator<Item = Start>,
+    min_bytes: u64,
     small: SmallMessages,
     mut visit: impl FnMut(Burst, bool),
 ) {
-    let (mut searches, mut group) = (<[Search; 2]>::default(), Vec::new());
-    for (_, together) in &starts.chunk_by(|it| it.at_ns) {
+    let (undecided, burst, sources) = Default::default();
+    let mut smalls = SmallSearch { min_bytes, small, undecided, burst, sources, bytes: 0 };
+    let (mut larges, mut group) = (Search::default(), Vec::new());
+    for (at_ns, together) in &starts.chunk_by(|it| it.at_ns) {
+        smalls.decide(at_ns.saturating_sub(WINDOW_NS), &larges.burst, &mut visit);
         group.clear();
         group.extend(together);
-        let are_enough = |only_large: bool| {
-            let counted = group.iter().filter(|it| it.is_large || !only_large);
-            counted.map(|it| it.src).dedup().count() >= MIN_INCAST_SOURCES
-        };
-        let is_crowded = are_enough(false);
-        let is_small = is_crowded && !are_enough(true);
-        group.retain(|it| is_crowded || it.is_large);
-        let search = &mut searches[usize::from(is_small)];
-        if is_small && small == SmallMessages::ByInstant {
-            search.window = Window::default();
+        let is_crowded = has_enough_sources(group.iter().filter(|it| it.bytes >= min_bytes));
+        if !is_crowded {
+            smalls.undecided.extend(has_enough_sources(&group).then(|| group.clone()));
+            group.retain(|it| it.bytes >= min_bytes);
         }
-        search.add(&group, is_crowded).into_iter().for_each(|it| visit(it, is_small));
+        if let Some(ended) = larges.add(&group, is_crowded) {
+            smalls.undecided.iter_mut().for_each(|it| SmallSearch::leave_to(&ended, it, min_bytes));
+            visit(ended, false);
+        }
     }
-    for (search, is_small) in searches.into_iter().zip([false, true]) {
-        if !search.burst.starts.is_empty() {
-            visit(search.burst, is_small);
-        }
+    smalls.decide(u64::MAX, &larges.burst, &mut visit);
+    smalls.end_burst(&mut visit);
+    if !larges.burst.starts.is_empty() {
+        visit(larges.burst, false);
     }
 }
