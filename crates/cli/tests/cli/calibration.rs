@@ -447,6 +447,29 @@ fn no_rate_is_fitted_to_a_later_table_that_may_have_run_on_too_few_nics() {
 }
 
 #[test]
+fn a_listed_variable_holds_for_later_tables_until_the_log_shows_that_it_is_gone() {
+    let first =
+        format!("{}134217728 33554432 float sum -1 1797.7 74.66 139.99 0", log_of_servers(2, &[]));
+    let plain = "$ mpirun ./all_reduce_perf -b 128M";
+    for (listing, between, holds) in [
+        ("NCCL_IB_HCA=mlx5_0", "NCCL_BUFFSIZE=8388608", true),
+        ("0: NCCL_IB_HCA=mlx5_0", "", true),
+        ("+ NCCL_IB_HCA=mlx5_0", "", true),
+        ("declare -x NCCL_IB_HCA=\"mlx5_0\"", "", true),
+        ("NCCL_DEBUG=WARN NCCL_IB_HCA=mlx5_0", "", true),
+        ("NCCL_IB_HCA=mlx5_0", "$ unset NCCL_DEBUG", true),
+        ("NCCL_IB_HCA=mlx5_0", "$ unset NCCL_DEBUG NCCL_IB_HCA", false),
+        ("NCCL_IB_HCA=mlx5_0", "$ env | grep NCCL\nNCCL_ALGO=Ring", false),
+    ] {
+        let before =
+            format!("$ export NCCL_ALGO=Ring\n{listing}\n{plain}\n{first}\n{between}\n{plain}");
+        let found = calibrated_to_ring(&before, 140.0);
+        assert_eq!(found["settings"] == serde_json::json!([]), holds, "{before}: {found}");
+        assert_eq!(found["notes"].to_string().contains("may have run with NCCL_"), holds);
+    }
+}
+
+#[test]
 fn no_rate_is_fitted_to_a_test_that_cannot_be_repeated() {
     for (variable, words) in [
         ("A=1", "nearer to that of a ring"),

@@ -21,7 +21,8 @@ const MAX_LINES: usize = 200;
 /// clear which command ran it, the variables in which the commands differ are unknown.
 pub(super) fn add_to(tests: &mut BTreeMap<usize, Test>, text: &str) {
     let lines = Vec::from_iter(
-        lines_of(text).filter(|it| it.text.contains("NCCL_") || is_command(it.text)),
+        lines_of(text)
+            .filter(|it| it.text.contains("NCCL_") || is_command(it.text) || lists_all(it)),
     );
     let until = |line: usize| lines.partition_point(|it| it.number <= line);
     let collectives = tests.iter_mut().filter(|it| matches!(it.1.kind, TestKind::Collective(..)));
@@ -50,15 +51,10 @@ pub(super) fn add_to(tests: &mut BTreeMap<usize, Test>, text: &str) {
             [] => of_last_command.clone(),
             [first, ..] => Variables::of(&read(&[], &own[..=first])),
         };
-        // What `env` printed before an earlier test may still hold, unless it has been printed again.
-        let listing =
-            Vec::from_iter(own.iter().filter(|it| is_lone_assignment(it)).map(as_command));
-        if listing.is_empty() {
-            let unset = listed.iter().filter(|it| !test.environment.values.contains_key(it.0));
-            rival.possible.extend(unset.map(|(name, it)| (String::clone(name), String::clone(it))));
-        } else {
-            listed = NcclEnvironment::of(&listing.concat()).values;
-        }
+        // What `env` printed before an earlier test may still hold.
+        own.iter().for_each(|line| update_listed(&mut listed, line));
+        let unseen = listed.iter().filter(|it| !test.environment.values.contains_key(it.0));
+        rival.possible.extend(unseen.map(|(name, it)| (name.clone(), it.clone())));
         let is_logged = |name: &str| {
             let words = format!("NCCL_{name} set by environment");
             own.iter().any(|it| it.text.contains(&words))
@@ -91,9 +87,36 @@ impl Variables {
     }
 }
 
-fn is_lone_assignment(line: &Line) -> bool {
-    let text = line.text.trim();
-    text.starts_with("NCCL_") && text.contains('=') && !text.contains([' ', '\\'])
+/// Brings the variables that a log has `listed` up to date with its next `line`. Lines that print some variables may be a
+/// script's labels, so they say nothing of the others.
+fn update_listed(listed: &mut BTreeMap<String, String>, line: &Line) {
+    if lists_all(line) {
+        listed.clear();
+    } else if is_listing(line) {
+        listed.extend(NcclEnvironment::of(&as_command(line)).values);
+    }
+    for command in line.text.split([';', '&']) {
+        let arguments = command.split_whitespace().skip_while(|&it| it != "unset");
+        arguments.filter_map(|it| it.strip_prefix("NCCL_")).for_each(|it| _ = listed.remove(it));
+    }
+}
+
+/// Whether a `line` is a command such as `env | grep NCCL`.
+fn lists_all(line: &Line) -> bool {
+    line.text.trim_end_matches(['_', '\'', '"']).ends_with("NCCL")
+        && line.text.contains("grep")
+        && line.text.split([' ', '|']).any(|it| it == "env" || it == "printenv")
+}
+
+/// Whether a `line` only shows variables, behind any label, and is no part of a command that is given them.
+fn is_listing(line: &Line) -> bool {
+    let Some(at) = line.text.find("NCCL_") else { return false };
+    let (label, assignments) = line.text.split_at(at);
+    let is_option = label.split_whitespace().next_back().is_some_and(|it| it.starts_with('-'));
+    assignments.split_whitespace().all(|it| it.contains('=') && !it.ends_with('\\'))
+        && (!is_option || label.ends_with("declare -x "))
+        && !is_command(line.text)
+        && !outlasts_command(line)
 }
 
 /// Returns the first of the `lines` that matter. Every rank logs the same variables, so those are taken once.
