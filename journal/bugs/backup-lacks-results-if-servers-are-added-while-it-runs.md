@@ -19,7 +19,7 @@ We did not keep every surplus copy for a day, since each fetch through another s
 ## Test
 
 `a_result_that_moves_to_new_servers_stays_on_an_old_one_for_as_long_as_a_backup_may_take`. Its first form started the new servers by hand, so the status of the local cluster never listed them and it could not set its case up.
-`wait_for_copies`, which other tests of resizing use to wait for the final places of files, now lets the marks grow a day old.
+`wait_for_copies`, which other tests of resizing use to wait for the final places of files, was made to let the marks grow a day old. That hid [another bug](stand-in-copies-stay-for-a-day-after-servers-got-new-disks.md), and was undone.
 
 ## Cost
 

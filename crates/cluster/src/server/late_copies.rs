@@ -2,7 +2,7 @@
 //!
 //! The stores are copied one by one, so a backup misses a file that moves from a store which it has yet to read to one
 //! which it has read. A copy is *late* for a day if its server got it after a record had named it. A surplus copy stays
-//! while all those of the servers that should hold the file are late, unless its disk is nearly full.
+//! while all those of the servers that should hold the file are late and younger than it, unless its disk is nearly full.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use crate::api::{Call, MAX_RUNS};
 use crate::error::Result;
 use crate::process::run_blocking;
 
-/// Asks of which of these files a server has a copy that is not late.
+/// Asks of which of these files a server has a copy, and for how much of the longest backup it has had each.
 #[derive(Serialize, Deserialize)]
 pub(super) struct FindLastingCopies {
     files: Vec<Hash>,
@@ -27,7 +27,7 @@ pub(super) struct FindLastingCopies {
 impl Call for FindLastingCopies {
     const PATH: &str = "/api/peer/lasting";
     const DEADLINE: Duration = Duration::from_secs(20);
-    type Reply = Vec<Hash>;
+    type Reply = Vec<(Hash, Duration)>;
 }
 
 impl Server {
@@ -53,14 +53,12 @@ impl Server {
 
     pub(super) async fn find_lasting_copies(
         self: Arc<Self>,
-        FindLastingCopies { mut files }: FindLastingCopies,
-    ) -> Result<Vec<Hash>> {
+        FindLastingCopies { files }: FindLastingCopies,
+    ) -> Result<Vec<(Hash, Duration)>> {
         check_limit("files", files.len(), MAX_RUNS)?;
         run_blocking(move || {
-            files.retain(|&file| {
-                self.store.path(file).exists() && !self.store.is_late(file, LONGEST_BACKUP)
-            });
-            Ok(files)
+            let here = files.into_iter().filter(|&file| self.store.path(file).exists());
+            Ok(here.map(|file| (file, self.store.held_for(file, LONGEST_BACKUP))).collect())
         })
         .await
     }
@@ -73,10 +71,18 @@ impl Server {
         let (placement, mut needless) = (self.placement(), BTreeSet::new());
         for files in Vec::from_iter(surplus).chunks(MAX_RUNS) {
             let find = FindLastingCopies { files: files.to_vec() };
+            let mut of_holders = Vec::new();
             for (server, found) in self.ask_each(self.stores_up(), &find).await {
-                let is_holder = |&file: &Hash| placement.holders_of(file).contains(&server);
-                needless.extend(found.into_iter().filter(is_holder));
+                let is_holder = |it: &(Hash, _)| placement.holders_of(it.0).contains(&server);
+                of_holders.extend(found.into_iter().filter(is_holder));
             }
+            // The ages here are taken last, so a slow answer can only keep a copy.
+            let store = self.store.clone();
+            let outlasted = run_blocking(move || {
+                of_holders.retain(|&(file, age)| age >= store.held_for(file, LONGEST_BACKUP));
+                Ok(of_holders)
+            });
+            needless.extend(outlasted.await.into_iter().flatten().map(|it| it.0));
         }
         needless
     }

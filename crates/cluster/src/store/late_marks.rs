@@ -16,9 +16,9 @@ impl Store {
         sync(&folder)
     }
 
-    /// Whether the copy of this `file` was marked `within` so long.
-    pub fn is_late(&self, file: Hash, within: Duration) -> bool {
-        age_of(&self.late_mark(file)).is_some_and(|age| age < within)
+    /// For how much of the last `period` the copy of this `file` has been here. One without a mark counts for all of it.
+    pub fn held_for(&self, file: Hash, period: Duration) -> Duration {
+        age_of(&self.late_mark(file)).map_or(period, |age| age.min(period))
     }
 
     pub fn remove_late_marks(&self, older_than: Duration) {

@@ -30,18 +30,31 @@ impl Cluster {
     }
 
     /// Waits until each of the `runs` is on exactly so many of the `servers`, and returns how many each has.
-    /// The day for which a surplus copy may be kept for backups passes meanwhile.
     fn wait_for_copies(&self, copies: usize, runs: &[RunRecord], servers: &[usize]) -> Vec<usize> {
+        for run in runs {
+            wait_for("its copies", || (self.holders(run, servers).len() == copies).then_some(()));
+        }
+        servers
+            .iter()
+            .map(|&it| runs.iter().flat_map(|run| self.holders(run, &[it])).count())
+            .collect()
+    }
+
+    /// Does as [`Self::wait_for_copies`] for files that have moved wholly to other servers. The day for which a surplus
+    /// copy of those is kept for backups passes meanwhile.
+    fn wait_a_day_for_copies(
+        &self,
+        copies: usize,
+        runs: &[RunRecord],
+        servers: &[usize],
+    ) -> Vec<usize> {
         for run in runs {
             wait_for("its copies", || {
                 self.let_a_day_pass_for_late_copies(servers);
                 (self.holders(run, servers).len() == copies).then_some(())
             });
         }
-        servers
-            .iter()
-            .map(|&it| runs.iter().flat_map(|run| self.holders(run, &[it])).count())
-            .collect()
+        self.wait_for_copies(copies, runs, servers)
     }
 
     fn let_a_day_pass_for_late_copies(&self, servers: &[usize]) {
@@ -137,7 +150,7 @@ fn sweeps_go_on_while_three_servers_are_added_and_the_first_three_are_removed() 
         }
         cluster.up(2);
         cluster.wait_until_settled_with(6);
-        let held = cluster.wait_for_copies(3, &runs, &[1, 2, 3, 4, 5, 6]);
+        let held = cluster.wait_a_day_for_copies(3, &runs, &[1, 2, 3, 4, 5, 6]);
         assert!(held[3..].iter().sum::<usize>() > 0, "{held:?}");
 
         // The first is lost for good, and the next two are running.

@@ -24,6 +24,27 @@ fn the_others_make_up_the_copies_of_a_dead_server_and_give_them_up_when_it_is_ba
 }
 
 #[test]
+fn copies_that_were_made_up_for_an_absent_server_go_although_the_servers_have_new_disks() {
+    let cluster = Cluster::new("--servers 3 --workers 0 --copies 2 --as-separate-machines");
+    let runs = cluster.save_runs(1, 24);
+    let shares = cluster.wait_for_copies(2, &runs, &[1, 2, 3]);
+    let mut servers = Vec::new();
+    for number in [2, 1] {
+        cluster.lose(number);
+        servers.push(cluster.start_server(&format!("server-{number}")));
+        cluster.wait_for_copies(2, &runs, &[1, 2, 3]);
+        cluster.status_where("every file", |status| {
+            status.servers.iter().filter(|it| it.lacking == Some(0)).count() == 3
+        });
+    }
+
+    drop(servers.pop());
+    cluster.wait_for_copies(2, &runs, &[2, 3]);
+    let _first = cluster.start_server("server-1");
+    assert_eq!(cluster.wait_for_copies(2, &runs, &[1, 2, 3]), shares);
+}
+
+#[test]
 fn a_result_that_moves_to_new_servers_stays_on_an_old_one_for_as_long_as_a_backup_may_take() {
     let cluster = Cluster::new("--servers 3 --workers 0 --copies 2 --as-separate-machines");
     let (runs, old, new) = (cluster.save_runs(1, 40), [1, 2, 3], [4, 5, 6]);
@@ -45,7 +66,7 @@ fn a_result_that_moves_to_new_servers_stays_on_an_old_one_for_as_long_as_a_backu
     std::thread::sleep(std::time::Duration::from_secs(12));
     assert!(runs.iter().all(|run| count(run, old) > 0));
 
-    cluster.wait_for_copies(2, &runs, &[1, 2, 3, 4, 5, 6]);
+    cluster.wait_a_day_for_copies(2, &runs, &[1, 2, 3, 4, 5, 6]);
     assert!(runs.iter().any(|run| count(run, old) == 0));
 }
 
