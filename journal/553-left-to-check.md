@@ -38,6 +38,9 @@ A second reader found those of estimates less strict, where their behaviour is g
 - Python's `open` of a fetched sweep or of a folder of `compare` gives only some runs. A plug-in may get an extra `on_rtt`, and `conformance` calls `on_trim` with `is_trimmed` false. `runs list --limit 0` lists one run.
 - A cluster of c35146c9 without results needs `init --force`. `cluster setup` on a full disk cannot be repeated. `make_room` measures only the store's disk. `change-token` exits with 0 while a paused server has the earlier token.
 - During an upgrade, `status` may say for ever that a server is still copying, if a file is lost or its disk is full. In the queue's simulation, seed 584 is 13.9 core-seconds from equal shares where 12 are allowed, and later seeds were not run.
+- `calibrate` fits half the rate for `-x NCCL_IB_HCA=$h` in a loop, and for a log with `NCCL INFO NCCL_IB_HCA set to mlx5_0`.
+- Adding one server and removing another during a backup may leave a file in no archive. `cluster status --dir` of a local cluster leaves out servers that were added and started by hand.
+- In a star, `live gone` of the first relay may switch off the rule that stops a load which is cut off.
 - In a live fabric, a slow receiver's answer to a query gets no `Storing`, an incomplete answer removes the marker of `live gone`, and `has_other_machine` stays true after one joint record.
 
 ## After the fixes since c35146c9

@@ -24,4 +24,5 @@ So **two machines that have the hosts, the leaf and a spine can still be cut off
 ## Cost
 
 On three or more machines, a rack's load waits while all its spines are down, and its hosts drop their links once. Before, the messages within the rack went on, and the others failed. Nothing changes on two machines.
+An outside check found that clients pay for the dropped links. When the only spine dies, a message inside a rack on several machines stalls for 2 to 6 s, against 0.2 s before.
 A leaf that has thus lost all its links waits one `--silence` for its spines before its hosts rejoin, as one on their own machine does. `a_rack_that_runs_on_beside_its_replacement_is_the_only_one_to_deliver` has a silence of 60 s, and went from 83 s to 145 s.
