@@ -277,6 +277,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - 2050 [Around the pass and the windows](2050-around-the-pass-and-the-windows.md)
 - 2060 [Packets for what is unsure](2060-packets-for-what-is-unsure.md)
 - 2061 [The time left, in core-seconds](2061-the-time-left-in-core-seconds.md)
+- 2070 [What spans wait for](2070-what-spans-wait-for.md)
+- 2071 [The hall at full coverage, again](2071-the-hall-at-full-coverage-again.md)
 
 ## Metrics, verdicts, causes and pages
 

@@ -378,6 +378,8 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A sampled read time got a sure pass, however far its windows disagreed](sampled-read-gets-a-sure-pass-however-far-its-windows-disagree.md)
 - [Estimates shared a NIC by bytes, so small messages never queued](estimates-share-a-nic-by-bytes-so-small-messages-never-queue.md)
 - [Under NSCC, fluid reads beside an all-to-all were 25 times too slow, and surely failed](fluid-nscc-reads-on-the-qps-of-an-all-to-all-are-25-times-too-slow.md)
+- [A span waited for a collective that was over](span-waits-for-a-collective-that-is-over.md)
+- [A write whose blocks all awaited their ACKs counted as finished](write-whose-blocks-await-their-acks-counts-as-finished.md)
 
 ## Metrics, verdicts, causes and pages
 
@@ -567,6 +569,8 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [`compare` left out a scenario's only scheme in silence](compare-says-nothing-differs-if-the-scenario-has-another-scheme.md)
 - [`serve` overflowed its stack on a deeply nested stored scenario](serve-overflows-its-stack-on-a-nested-scenario.md)
 - [One nanosecond split an unfair incast into two fair ones](one-nanosecond-splits-an-incast-and-its-fairness-passes.md)
+- [Fair rounds of small messages hid an unfair incast](fair-rounds-of-small-messages-hide-an-unfair-incast.md)
+- [One small message split an unfair incast into two fair ones](one-small-message-splits-an-incast-and-its-fairness-passes.md)
 
 ## Sweeps, searches and advice
 
@@ -809,6 +813,8 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A switch with fewer cables than slices was exported with part of its shared headroom](export-gives-a-switch-part-of-its-shared-headroom.md)
 - [A server that lacks a cable was exported with its later NICs shifted](server-without-one-cable-is-exported-with-its-nics-shifted.md)
 - [`calibrate` fitted the repetition of a test that it had left out](calibrate-fits-a-repeated-test-that-it-left-out-the-first-time.md)
+- [`calibrate` forgot a listed variable after the first table](calibrate-forgets-a-listed-variable-after-the-first-table.md)
+- [`calibrate` left out a test for a variable that the log had unset](calibrate-leaves-out-a-test-whose-variable-was-unset.md)
 
 ## Python, the library and plug-ins
 
@@ -1152,6 +1158,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [SIGUSR1 to all of a worker's processes crashed its runs](sigusr1-to-all-of-a-workers-processes-crashes-its-runs.md)
 - [Runs that another program killed for memory failed for good](runs-that-another-program-kills-for-memory-fail.md)
 - [A backup lacked results if servers were added while it ran](backup-lacks-results-if-servers-are-added-while-it-runs.md)
+- [The copies that were made for an absent server stayed for a day, if the servers had had new disks](stand-in-copies-stay-for-a-day-after-servers-got-new-disks.md)
 
 ## The live fabric
 
@@ -1300,6 +1307,8 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A rack on two machines ran its load while both were cut off, and their replacements delivered it again](load-is-delivered-twice-if-a-rack-on-two-machines-is-replaced.md)
 - [A joint record counted the last deliveries of a rack that was cut off, and its replacement delivered them again](replacement-delivers-again-what-a-joint-record-has-counted.md)
 - [On a slow disk, a NIC refused for its machine's note although another host had proved its journal old](slow-disk-lets-a-nics-note-speak-before-another-hosts-evidence.md)
+- [A joint record called messages unfinished that a replacement had delivered](joint-record-calls-a-replacements-messages-unfinished.md)
+- [A record forgot the rows that it had from a switch's copies, once that disk was lost too](record-forgets-the-deliveries-that-it-had-from-copies.md)
 
 ## Tests, builds, reviews and documents
 
