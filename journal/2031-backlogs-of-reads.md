@@ -21,6 +21,8 @@ An operation gets only what it inherits from before it was posted, since the wid
 | A gap that takes both ends away | No overloaded QP could then surely fail |
 | ACKs that cover 16 KiB in the fluid model | It mends only NSCC, and needs new widths. It was not built |
 
+[A load's slowdowns](bugs/slowdowns-of-reads-allow-for-no-backlog.md) are stretched as the same percentile of its times is.
+
 At first the faster QP also gained the factor by which its packets are shorter than full ones. That went when [the fluid model's weights of short messages were undone](bugs/estimates-share-a-nic-by-bytes-so-small-messages-never-queue.md).
 
 ## The result
@@ -53,4 +55,4 @@ An error is the logarithm of the distance from three packet runs. No interval mi
 ## What is left
 
 - [A backlog of short packets](bugs/estimates-share-a-nic-by-bytes-so-small-messages-never-queue.md) is not allowed for, since their QP is hardly ever busy in the fluid model.
-- No slowdown has such an allowance, nor has any figure of flows or of background messages.
+- No figure of flows or of background messages has such an allowance.

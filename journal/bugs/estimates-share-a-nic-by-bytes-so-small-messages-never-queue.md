@@ -36,7 +36,7 @@ Without the fix, two of four runs whose switches differ by 1 ns had that gap, an
 
 ## Why it was undone
 
-Two checks of the fix found sure failures that packets contradict. The allowance for backlogs reaches only the times of reads and writes, and no slowdown.
+Two checks of the fix found sure failures that packets contradict. The allowance for backlogs then reached only the times of reads and writes, and no slowdown.
 
 | Median slowdown | Packets | With the fix | Before it |
 |---|--:|---|--:|
@@ -44,7 +44,9 @@ Two checks of the fix found sure failures that packets contradict. The allowance
 | Background messages of 1 kB from such a rank | 1.3 | 17.7 (5.7 to 86) | Its interval held |
 | Reads of 2 KiB beside a round of writes, with long steps | 1.2 | 49 (14 to 155) | 1.0 |
 
-The first two come from a port that the fluid model fills and packets do not. In the third, a QP's share beside a round counted short and idle QPs as if they sent full packets.
+The same reads as flows ended after 9.8 ms (6.2 to 15.4), in place of 4.0.
+
+The first two rows come from a port that the fluid model fills and packets do not. In the third, a QP's share beside a round counted short and idle QPs as if they sent full packets.
 The old bug needs more short packets than a full port has turns for. The new ones took only short messages beside a job under HPCC, or beside a round, and spoiled the figures by which schemes are ranked. So the old bug was not the worse one.
 
 ## The second try

@@ -17,7 +17,7 @@ An error of 40% in a rate is within the widths. But reads are posted whether or 
 
 ## Fix
 
-[Intervals allow for backlogs](../2031-backlogs-of-reads.md), in both directions and under every scheme. The marks are now unsure.
+[Intervals allow for backlogs](../2031-backlogs-of-reads.md), in both directions and under every scheme. The marks are now unsure. [Those of the same reads' slowdowns](slowdowns-of-reads-allow-for-no-backlog.md) needed a second fix.
 
 The figure is still far off, which `docs/fluid.md` says. To hold ACKs back in the fluid model would move every run of NSCC, and would not mend the case under HPCC.
 

@@ -111,7 +111,8 @@ impl<'a> Subject<'a> {
         ];
         let luck = luck.map(|it| it.filter(|_| has_luck));
         let unresolved = self.within_long_steps().filter(|_| has_luck);
-        let others = [self.with_waits(figure), self.on_any_critical_path(), unresolved];
+        let waits = self.with_waits(figure).or_else(|| self.slowdown_with_waits(figure));
+        let others = [waits, self.on_any_critical_path(), unresolved];
         let all = others.into_iter().chain(luck).flatten();
         let [low, high] = all.fold(ends, |[low, high], it| [low.min(it[0]), high.max(it[1])]);
         let step = self.resolution().filter(|_| high > 0.0 || self.metric.unit() == Unit::Bytes);
@@ -170,6 +171,22 @@ impl<'a> Subject<'a> {
         let earlier =
             if is_decisive { waiting.fluid_ns.saturating_sub(waiting.least_ns) } else { 0 };
         Some([figure - earlier as f64, waiting.most_ns as f64 + figure - self.fluid])
+    }
+
+    /// A slowdown is a time over a constant, so waits stretch it as they do the same percentile of its reads or writes.
+    fn slowdown_with_waits(self, figure: f64) -> Option<[f64; 2]> {
+        use Metric::*;
+        let times = match self.metric {
+            SlowdownP50 => [ReadP50, WriteP50],
+            SlowdownP99 => [ReadP99, WriteP99],
+            _ => return None,
+        };
+        let ends_by = |metric| {
+            let time = self.sibling(metric).filter(|it| it.is_normal())?;
+            let ends = Self { metric, fluid: time, ..self }.with_waits(time)?;
+            Some(ends.map(|end| figure + self.fluid * (end / time - 1.0)))
+        };
+        times.into_iter().filter_map(ends_by).reduce(|a, b| [a[0].min(b[0]), a[1].max(b[1])])
     }
 
     /// Where several kinds of traffic overlap, a microsecond can move the critical path from one to another. So one kind can

@@ -670,7 +670,7 @@ fn trimmed_headers_can_overflow_a_switch() {
 fn reads_from_ranks(reads: u32) -> String {
     format!(
         "topology = {{ kind = 'star', hosts = 20 }}
-         reads = [{{ servers = '1-4', clients = '0', count = {reads}, bytes = '4kB', within = '3ms' }}]
+         reads = [{{ tag = 'small', servers = '1-4', clients = '0', count = {reads}, bytes = '4kB', within = '3ms' }}]
          training = [{{ ranks = '0-15', bytes = '64MiB', collective = 'all-to-all' }}]"
     )
 }
@@ -699,10 +699,10 @@ fn small_reads_can_find_room_at_a_port_that_the_fluid_model_fills() {
     }
 }
 
-/// Asserts that the intervals of both engines hold the median slowdown that the load `small` has with packets.
+/// Asserts that the intervals of both engines hold a `percentile` of the slowdowns that the load `small` has with packets.
 #[track_caller]
-fn assert_slowdown_held(scheme: &str, text: &str) {
-    let key = MetricKey::of_load("small", SlowdownP50);
+fn assert_slowdown_held(scheme: &str, text: &str, percentile: Metric) {
+    let key = MetricKey::of_load("small", percentile);
     let figure = run_under(scheme, text, &[]).metrics.get(&key).unwrap();
     for engine in [FLUID, SAMPLED] {
         let [low, high] = interval(&run_under(scheme, text, engine), key.clone());
@@ -716,7 +716,7 @@ fn slowdowns_of_small_reads_beside_an_all_to_all_are_those_of_a_port_with_room()
         training = [{ ranks = '0-16', bytes = '128MiB', collective = 'all-to-all' }]
         reads = [{ tag = 'small', servers = '0', clients = '17', bytes = '256B', count = 2000, within = '4ms' }]";
     for scheme in ["hpcc", "powertcp"] {
-        assert_slowdown_held(scheme, text);
+        assert_slowdown_held(scheme, text, SlowdownP50);
     }
 }
 
@@ -726,5 +726,11 @@ fn short_reads_beside_a_round_build_no_backlog() {
         topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 4 }
         writes = [{ tag = 'bulk', clients = '0', servers = '1-4', stripes = 4, bytes = '32MiB' }]
         reads = [{ tag = 'small', servers = '0', clients = '20-23', bytes = '2048B', count = 4102, within = '2688us' }]";
-    assert_slowdown_held("dcqcn", text);
+    assert_slowdown_held("dcqcn", text, SlowdownP50);
+}
+
+#[test]
+fn slowdowns_of_reads_allow_for_the_backlogs_that_their_times_do() {
+    assert_slowdown_held("nscc", &reads_from_ranks(500), SlowdownP50);
+    assert_slowdown_held("hpcc", &reads_from_ranks(450), SlowdownP99);
 }
