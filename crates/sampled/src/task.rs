@@ -130,8 +130,8 @@ impl WindowTask {
         if let Some(tag) = self.window.solo_tag() {
             return crate::solo::run(tag, experiment, threads, should_stop);
         }
+        threads.expect(crate::cost::seconds_of_window(self.cost));
         if let Some(bounds) = self.bounds {
-            threads.expect(crate::cost::seconds_of_window(self.cost));
             let fluid = self.model(experiment, threads.cores())?;
             let replay = Replay { fluid, threads, should_stop };
             let packets = crate::full_coverage::run_span(bounds, experiment, replay)?;

@@ -124,6 +124,12 @@ impl<T: Clone> Board<T> {
         copies.filter(|it| it.helper.is_some()).map(|it| it.threads).sum()
     }
 
+    /// How many threads all copies have.
+    #[cfg(test)]
+    pub fn threads(&self) -> usize {
+        self.windows.values().flat_map(|it| it.copies.values()).map(|it| it.threads).sum()
+    }
+
     /// How many windows nobody has, beyond one for each core of the helpers, which will be back for more.
     pub fn backlog(&self) -> usize {
         self.waiting().saturating_sub(self.helping())
@@ -219,7 +225,8 @@ impl<T: Clone> Board<T> {
             News::InSpan { done, threads } => {
                 (copy.done, copy.threads) = (done.clamp(copy.done, MOST_DONE), threads.max(1));
             }
-            News::Simulating | News::Done(_) => {}
+            News::Simulating { threads } => copy.threads = threads.max(1),
+            News::Done(_) => {}
         }
         let is_needed = !self.is_needless_backup(ticket, now);
         if !is_needed {
@@ -403,13 +410,16 @@ mod tests {
         assert!(board.finish(small, at(1)));
         // The time to build the fabric does not count.
         board.hear(large, &News::Building, at(3));
-        board.hear(large, &News::Simulating, at(22));
+        board.hear(large, &News::Simulating { threads: 1 }, at(22));
         assert_eq!([22, 23].map(|time| board.wanted(at(time))), [0, 1]);
 
         let (backup, cost) = board.take(Helper(&request(1, 1)), at(23)).unwrap();
         assert_eq!((cost, board.wanted(at(23))), (10, 0));
         assert!(board.finish(backup, at(24)));
-        assert!(!board.hear(large, &News::Simulating, at(24)) && !board.finish(large, at(24)));
+        assert!(
+            !board.hear(large, &News::Simulating { threads: 1 }, at(24))
+                && !board.finish(large, at(24))
+        );
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! The cores of the windows that one process has under way.
 //!
-//! A span may take many minutes. So one that began with too few cores gets the next free ones, and spans also use the
+//! A span may take many minutes. So one that began with too few cores gets the next free ones, and all windows use the
 //! cores that their worker has no work for. Those that would end last get the most.
 
 use std::collections::BTreeMap;

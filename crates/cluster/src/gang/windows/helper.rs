@@ -35,13 +35,13 @@ pub(crate) struct Helper<'a> {
     pub invitation: &'a Invitation,
     /// The cores that the worker has given it, and that it has not looked at yet.
     pub new_cores: &'a SpareCores,
-    /// How many cores its worker has no work for, and lets its spans use meanwhile.
+    /// How many cores its worker has no work for, and lets its windows use meanwhile.
     pub worker_idles: &'a AtomicUsize,
     /// Ends its stay early.
     pub should_leave: &'a AtomicBool,
     /// Gives so many cores back.
     pub free: &'a dyn Fn(usize),
-    /// Says how many more cores its spans deserve, or `None` if it has no spans.
+    /// Says how many more cores its spans deserve, or `None` if it has neither spans nor other windows.
     pub demand: &'a dyn Fn(Option<usize>),
     pub build: &'a (dyn Fn() -> io::Result<Experiment> + Sync),
 }
@@ -67,7 +67,7 @@ impl Helper<'_> {
         let (built, idle_cores) = (&OnceLock::new(), &SpareCores::default());
         let (under_way, growing) = (&AtomicUsize::new(0), &Growing::default());
         let (mut stays_until, mut busy_at) = (Instant::now() + MAX_STAY, Instant::now());
-        let (mut has_spans, mut told) = (false, None);
+        let mut told = None;
         thread::scope(|scope| {
             while busy_at.elapsed() < WAIT_FOR_CORES || under_way.load(Relaxed) > 0 {
                 if let cores @ 1.. = self.new_cores.take(usize::MAX) {
@@ -83,7 +83,7 @@ impl Helper<'_> {
                 growing.note_overdue(Instant::now());
                 let free_cores = growing.top_up(idle_cores.take(usize::MAX));
                 growing.use_idle(self.worker_idles.load(Relaxed));
-                let demand = (has_spans && under_way.load(Relaxed) > 0).then(|| growing.lacking());
+                let demand = (under_way.load(Relaxed) > 0).then(|| growing.lacking());
                 if std::mem::replace(&mut told, demand) != demand {
                     (self.demand)(demand);
                 }
@@ -107,10 +107,9 @@ impl Helper<'_> {
                 }
                 let (limits, experiment) = built.get().expect("it has just been set");
                 let begins_with = limits.threads(threads, free_cores);
-                let most = limits.most(&task, begins_with);
+                let most = limits.most(begins_with);
                 let cores = growing.begin(begins_with, most.min(threads + missing), most);
                 growing.allow(&cores, allowed);
-                has_spans = task.is_span();
                 idle_cores.give(free_cores - begins_with);
                 under_way.fetch_add(1, Relaxed);
                 busy_at = Instant::now();

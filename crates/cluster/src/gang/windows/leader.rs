@@ -107,7 +107,7 @@ impl<'a> WindowLeader<'a> {
         self.idle_cores.give(free_cores - threads);
         *under_way += 1;
         drop(under_way);
-        let cores = self.growing.begin(threads, threads, limits.most(&window.task, threads));
+        let cores = self.growing.begin(threads, threads, limits.most(threads));
         self.share_idle_cores();
         let result = self.simulate(ticket, &window, experiment, &cores.share);
         self.idle_cores.give(self.growing.end(cores));
@@ -132,14 +132,12 @@ impl<'a> WindowLeader<'a> {
                     self.shared.hear(ticket, task, &News::of(task, cores));
                 }
             };
-            if task.is_span() {
-                _ = thread::Builder::new().spawn_scoped(scope, inform);
-            }
+            _ = thread::Builder::new().spawn_scoped(scope, inform);
             task.run_on(experiment, cores, is_over)
         })
     }
 
-    /// Once the pass has ended, the leader's own spans use the cores that have no window.
+    /// Once the pass has ended, the leader's own windows use the cores that have no window.
     fn share_idle_cores(&self) {
         let _no_other_takes_cores = self.under_way.lock();
         if self.totals().pass_ended.is_some() {
@@ -416,10 +414,10 @@ topology = { kind = "star", hosts = 4 }
 training = [{ ranks = 4, bytes = "1GiB", iterations = 100000 }]
 "#;
 
-    #[test]
-    fn a_window_on_the_leaders_own_cores_ends_when_the_run_needs_no_more() {
+    /// Has a leader with so many `cores` begin an endless window of a `scenario`, and ends the run after `meanwhile`.
+    fn with_window(scenario: &str, cores: usize, meanwhile: impl FnOnce(&WindowLeader<'_>)) {
         let (label, files) = ("dcqcn".to_owned(), Default::default());
-        let job = Job { label, seed: 1, scenario: ENDLESS.to_owned().into(), files };
+        let job = Job { label, seed: 1, scenario: scenario.to_owned().into(), files };
         let experiment = &job.load().unwrap().build("dcqcn", 1).unwrap();
         let task = &serde_json::from_value(serde_json::json!({
             "window": { "span": { "from": 0, "until": 1_u64 << 50 }, "purpose": "" },
@@ -428,10 +426,10 @@ training = [{ ranks = 4, bytes = "1GiB", iterations = 100000 }]
         .unwrap();
         let cluster = ClusterFile { servers: Vec::new(), token: String::new(), authority: None };
         let attempt = AttemptId { worker: WorkerId(1), claim: 0, run: Hash::MIN };
-        let (cores, (after_turn, at_once)) = (SpareCores::default(), Default::default());
-        cores.give(1);
+        let (idle, (after_turn, at_once)) = (SpareCores::default(), Default::default());
+        idle.give(cores);
         let (cluster, stop) = (watch::channel(cluster).1, Stop { after_turn, at_once });
-        let leader = &WindowLeader::new(cluster, attempt, &cores, stop, &|_| {}, drop);
+        let leader = &WindowLeader::new(cluster, attempt, &idle, stop, &|_| {}, drop);
         leader.pass_has_ended();
 
         let is_over = &AtomicBool::new(false);
@@ -440,9 +438,30 @@ training = [{ ranks = 4, bytes = "1GiB", iterations = 100000 }]
             while leader.totals().copies == 0 {
                 thread::sleep(STOP_INTERVAL);
             }
+            meanwhile(leader);
             is_over.store(true, Relaxed);
             leader.windows_have_ended();
             assert!(window.join().unwrap().is_err());
         });
+    }
+
+    #[test]
+    fn a_window_on_the_leaders_own_cores_ends_when_the_run_needs_no_more() {
+        with_window(ENDLESS, 1, |_| {});
+    }
+
+    #[test]
+    fn a_window_that_begins_on_one_thread_comes_to_use_the_idle_cores() {
+        let clos = r#""clos", hosts_per_leaf = 16, leaves = 16, spines = 8"#;
+        let scenario = ENDLESS.replace(r#""star", hosts = 4"#, clos);
+        let (cores, mut threads) = (thread::available_parallelism().unwrap().get().min(2), 0);
+        with_window(&scenario, cores, |leader| {
+            let deadline = Instant::now() + Duration::from_secs(60);
+            while threads < cores && Instant::now() < deadline {
+                thread::sleep(STOP_INTERVAL);
+                threads = leader.shared.board().threads();
+            }
+        });
+        assert_eq!(threads, cores);
     }
 }

@@ -2,7 +2,6 @@
 
 use fabric_engine::{MemoryNeeds, useful_threads};
 use fabric_model::{Census, Experiment};
-use fabric_sampled::WindowTask;
 
 #[derive(Clone, Copy)]
 pub(super) struct ThreadLimits {
@@ -17,10 +16,10 @@ impl ThreadLimits {
         Self { min, max: useful_threads(&experiment.fabric.topology).max(min) }
     }
 
-    /// Returns the most threads that a `task` may come to have, if it begins with so many. Only a span lasts long enough to gain.
-    pub fn most(self, task: &WindowTask, threads: usize) -> usize {
+    /// Returns the most threads that a window may come to have, if it begins with so many.
+    pub fn most(self, threads: usize) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        if task.is_span() { self.max.min(cores).max(threads) } else { threads }
+        self.max.min(cores).max(threads)
     }
 
     pub fn threads(self, wanted: usize, free_cores: usize) -> usize {

@@ -50,7 +50,10 @@ pub(super) struct Order {
 pub(crate) enum News {
     Fetching,
     Building,
-    Simulating,
+    /// It is simulating a window that is no span, on so many `threads`.
+    Simulating {
+        threads: usize,
+    },
     /// It is simulating a span on so many `threads`, and has `done` this share of it.
     InSpan {
         done: f64,
@@ -64,7 +67,7 @@ impl News {
     pub(super) fn of(task: &WindowTask, cores: &CoreShare) -> Self {
         match task.is_span() {
             true => Self::InSpan { done: cores.progress(), threads: cores.held() },
-            false => Self::Simulating,
+            false => Self::Simulating { threads: cores.held() },
         }
     }
 }

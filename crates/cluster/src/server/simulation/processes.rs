@@ -360,7 +360,8 @@ impl World {
         };
         process.windows.retain_mut(|(ticket, window, left)| {
             *left -= speed * STEP;
-            let is_needed = board.hear(*ticket, &News::Simulating, clock::now());
+            let is_needed =
+                board.hear(*ticket, &News::Simulating { threads: ticket.threads }, clock::now());
             if is_needed && *left <= 0.0 && board.finish(*ticket, clock::now()) {
                 done.insert(*window);
             }

@@ -1,4 +1,4 @@
-//! The further cores that a worker gives its helpers' spans, which may take many minutes.
+//! The further cores that a worker gives its helpers' spans and other windows, which may take many minutes.
 
 use super::{Attempt, Order, Part, WorkerState};
 
@@ -17,7 +17,7 @@ impl WorkerState {
         }
     }
 
-    /// Divides so many idle `cores` among the helpers that have spans. They stay free for any other work.
+    /// Divides so many idle `cores` among the helpers that have windows of any kind. They stay free for any other work.
     pub(super) fn let_spans_use(&mut self, cores: usize) {
         // The parts of a split run count as having no core.
         let is_split = self.live().any(|(_, it)| matches!(it.part, Part::Leader | Part::Follower));
