@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use fabric_engine::{LentCores, NetworkModel};
+use fabric_engine::{LentCores, MemoryNeeds, NetworkModel};
 use fabric_fluid::{Fluid, State};
 use fabric_measure::{Loads, Metric, Requirement};
 use fabric_model::record::{Event, Record};
@@ -142,6 +142,9 @@ impl<'scope, 'a> FluidPass<'scope, 'a> {
         let fluid = Fluid::new(experiment)?;
         if let Some(notes) = &mut notes {
             notes.survey.step = fluid.step();
+            if !notes.budget.can_look_back && sampler.has_room_elsewhere() {
+                notes.restart_points.make_room_for_helpers(MemoryNeeds::available());
+            }
         }
         let effort = PassEffort::of(experiment, &Census::of(experiment));
         let (budget, cores) = (notes.as_ref().map(|it| it.budget), sampler.cores.cores());
@@ -284,7 +287,7 @@ impl NetworkModel for FluidPass<'_, '_> {
         (self.effort.spent, self.work_left.earlier) = effort;
         self.sampler.restore(samples);
         if let Some((notes, (restart_points, survey, early))) = self.notes.as_mut().zip(noted) {
-            notes.restart_points = restart_points;
+            notes.restart_points.restore(restart_points);
             notes.survey = survey;
             notes.early = early;
             notes.early.windows.iter().for_each(|it| self.sampler.add(notes.task(it)));

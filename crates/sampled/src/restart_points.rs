@@ -14,12 +14,12 @@ use serde::{Deserialize, Serialize};
 /// cost about the same; see `journal/300-the-cost-of-a-window.md`.
 const RUN_TIME_PER_POINT_TIME: u32 = 12;
 
-/// The most memory that the points of one run take, unless a single one is larger.
-fn max_bytes() -> usize {
-    fabric_engine::MemoryNeeds::for_saved_states() as usize
-}
+/// If other machines do the windows, their points may take this share of the free memory, since a checkpoint copies them once
+/// more. That has to be sent to the servers, so they take at most so many bytes. See `journal/2090-a-pass-that-waits-for-windows.md`.
+const SHARE_OF_FREE_MEMORY: f64 = 0.125;
+const MAX_BYTES_FOR_HELPERS: usize = 3 << 30;
 
-/// The same in a checkpoint. Fewer points only make the replays of a resumed run longer.
+/// The most bytes that points which only save replays take in a checkpoint. Fewer points only make the replays of a resumed run longer.
 const MAX_SAVED_BYTES: usize = 96 << 20;
 
 /// More points than this would save too little of the replays.
@@ -33,6 +33,9 @@ pub(crate) struct RestartPoints {
     pub work_since: f64,
     #[serde(skip)]
     next_at: Option<Instant>,
+    /// The bytes that they may take, if that is more than usual.
+    #[serde(skip)]
+    room: usize,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -45,6 +48,21 @@ struct Point {
 }
 
 impl RestartPoints {
+    /// Lets them take a share of so many `free` bytes, so that the pass can go on while other machines do many windows.
+    pub fn make_room_for_helpers(&mut self, free: u64) {
+        self.room = ((free as f64 * SHARE_OF_FREE_MEMORY) as usize).min(MAX_BYTES_FOR_HELPERS);
+    }
+
+    /// Takes the points of a checkpoint.
+    pub fn restore(&mut self, saved: Self) {
+        *self = Self { room: self.room, ..saved };
+    }
+
+    /// Returns the most memory that they take, unless a single one is larger.
+    fn max_bytes(&self) -> usize {
+        self.room.max(fabric_engine::MemoryNeeds::for_saved_states() as usize)
+    }
+
     /// Keeps the state of `fluid`, if a point is due.
     pub fn offer(&mut self, fluid: &Fluid<'_>, threads: usize) {
         if self.next_at.is_none_or(|at| at <= Instant::now()) {
@@ -60,7 +78,7 @@ impl RestartPoints {
 
     fn add(&mut self, at: Time, state: Arc<[u8]>) {
         self.points.push(Point { at, work_before: std::mem::take(&mut self.work_since), state });
-        self.thin_to(max_bytes());
+        self.thin_to(self.max_bytes());
     }
 
     /// Returns those of the points that a checkpoint keeps.
@@ -109,7 +127,7 @@ impl RestartPoints {
     /// Returns whether another point might make it drop one.
     pub fn is_nearly_full(&self) -> bool {
         let sizes = || self.points.iter().map(|it| it.state.len());
-        sizes().sum::<usize>() + 2 * sizes().max().unwrap_or(0) > max_bytes()
+        sizes().sum::<usize>() + 2 * sizes().max().unwrap_or(0) > self.max_bytes()
     }
 }
 
@@ -136,5 +154,22 @@ mod tests {
         }
         assert_eq!(points.points.len(), MAX_POINTS);
         assert!(points.points.iter().all(|it| it.work_before <= 20.0));
+    }
+
+    #[test]
+    fn the_points_of_windows_on_helpers_have_room_by_the_free_memory_also_after_a_restore() {
+        let state = Arc::<[u8]>::from(vec![0; 64 << 20]);
+        let held = [0, 16 << 30, 1 << 40].map(|free| {
+            let (mut points, mut added) = (RestartPoints::default(), 0);
+            points.make_room_for_helpers(free);
+            points.restore(RestartPoints::default());
+            while !points.is_nearly_full() {
+                added += 1;
+                points.add(Time::ZERO + Duration::from_micros(added), state.clone());
+                assert_eq!(points.points.len() as u64, added);
+            }
+            added
+        });
+        assert!(held[0] <= 15 && held[1..] == [31, 47], "{held:?}");
     }
 }

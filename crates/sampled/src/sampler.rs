@@ -226,6 +226,11 @@ impl<'scope, 'env> Sampler<'scope, 'env> {
         self.means.executor.is_some()
     }
 
+    /// Returns whether they do, and no earlier try at the run has lacked memory.
+    pub fn has_room_elsewhere(&self) -> bool {
+        self.means.executor.is_some_and(|it| !it.is_short_of_memory())
+    }
+
     /// Returns how many windows wait for a core or for memory.
     pub fn backlog(&self) -> usize {
         self.waiting.len() + self.means.executor.map_or(0, |it| it.backlog())
