@@ -426,6 +426,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - 1704 [A deletion that no disk can order](1704-a-deletion-that-no-disk-can-order.md)
 - 1705 [Suspected losses, on real servers](1705-suspected-losses-on-real-servers.md)
 - 1760 [One state machine for attempts](1760-one-state-machine-for-attempts.md)
+- 2090 [A pass that waits for windows on idle helpers](2090-a-pass-that-waits-for-windows.md)
 
 ## The live fabric
 

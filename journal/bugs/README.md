@@ -376,10 +376,11 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [The slowest token got the width of the mean token](slowest-token-gets-the-width-of-the-mean-token.md)
 - [The widths of halls ignored the scheme's parameters](widths-of-halls-ignore-the-schemes-parameters.md)
 - [A sampled read time got a sure pass, however far its windows disagreed](sampled-read-gets-a-sure-pass-however-far-its-windows-disagree.md)
-- [Estimates shared a NIC by bytes, so small messages never queued](estimates-share-a-nic-by-bytes-so-small-messages-never-queue.md)
+- [Estimates shared a NIC by bytes, so small messages never queued](estimates-share-a-nic-by-bytes-so-small-messages-never-queue.md), which is open again
 - [Under NSCC, fluid reads beside an all-to-all were 25 times too slow, and surely failed](fluid-nscc-reads-on-the-qps-of-an-all-to-all-are-25-times-too-slow.md)
 - [A span waited for a collective that was over](span-waits-for-a-collective-that-is-over.md)
 - [A write whose blocks all awaited their ACKs counted as finished](write-whose-blocks-await-their-acks-counts-as-finished.md)
+- [The slowdowns of reads allowed for no backlog](slowdowns-of-reads-allow-for-no-backlog.md)
 
 ## Metrics, verdicts, causes and pages
 
