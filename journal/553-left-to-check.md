@@ -83,3 +83,11 @@ Runs of over 100 GB keep shortcuts that smaller runs have lost, and the campaign
 - The part `team` calls P6.16 and P6.28 broken if it cancels a sweep that has ended, which now changes nothing.
 - The packet campaign's exposed communication counts sends that nobody waits for. [Journal 770](770-leads-on-gates-and-bills.md) has the comparison.
 - The script for `refused-deletion-of-a-large-sweep-deletes-500-results` tries two seeds, which do not set its case up with this build. With more, it passes.
+
+## After the work on speed
+
+- With long steps, the interval of `last_delivery` missed packets by 1.7 times for a small broadcast beside a bulk write, and by 20% for flows of 64 B beside bulk flows. Background messages of 4,200 B beside an all-to-all missed by up to 2.9 times.
+- A sampled `last_delivery` of short reads beside an all-to-all once had a finite upper end of 4e21 ns.
+- A fluid run's digest can stay the same while the times in its `transfers` table differ.
+- Two groups that take turns with large messages less than 10 µs apart count as one incast.
+- Nobody else has tried the second fixes to live records, incasts, calibration and surplus copies, the allowance for slowdowns, the fix for finished writes, or the last changes to spans and windows on a cluster.
